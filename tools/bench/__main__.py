@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
+from .cold import COLD_CASES
 from .cores import CORE_CASES
 from .data_types import collections
 from .full_size import LATENCY_CASES, idle_purge
@@ -23,11 +24,13 @@ from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .metrics_retention import metrics_retention
 from .metrics_sizes import METRICS_SIZE_CASES
+from .mixed import MIXED_CASES
 from .neighbours import NEIGHBOUR_CASES
 from .overwrites import OVERWRITE_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .shared_log import LOG_CASES
+from .wide import wide
 from .width_operators import OPERATOR_CASES
 from .width_tenants import TENANT_CASES
 from .write_amp import write_amp
@@ -44,6 +47,9 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     "hour": hour,
+    "wide": wide,
+    **MIXED_CASES,
+    **COLD_CASES,
     **CORE_CASES,
     **LATENCY_CASES,
     "idle-purge": idle_purge,
@@ -62,6 +68,7 @@ CASES: dict[str, Case] = {
 }
 
 GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES],
+          "mixed": [*MIXED_CASES], "cold": [*COLD_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
 # With no work at all, p99 drifts by a fifth between windows.

@@ -17,6 +17,11 @@ class Setting:
     cluster: Path | None = None  # The folder of a running cluster, for those cases to use.
 
     @property
+    def scale(self) -> float:
+        """Under 1 for a trial with less data and less time, whose figures don't count."""
+        return self.window_s / Setting.window_s
+
+    @property
     def tools(self) -> Path:
         return (self.newer_tools or self.build).resolve()
 

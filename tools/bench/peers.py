@@ -7,17 +7,18 @@
 """
 
 import contextlib
+import functools
 import os
 import socket
 import subprocess
 import tempfile
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from ..local_cluster import wait_until
-from .harness import Setting
+from .harness import BenchmarkError, Setting
 
 KVROCKS = os.environ.get("NEAP_KVROCKS")
 VALKEY = os.environ.get("NEAP_VALKEY")
@@ -86,6 +87,16 @@ class Peer:
         finally:
             stop.set()
             writer.join()
+
+
+def tunings(peers: Sequence[Peer], name: str, values: Sequence[int]) -> list[Callable[[], None]]:
+    """Each gives one of the values to that setting of all the peers, while they run."""
+    def give(value: int) -> None:
+        for peer in peers:
+            if "OK" not in (reply := peer.call("CONFIG", "SET", name, str(value))):
+                raise BenchmarkError(f"{name} can't be {value}: {reply}")
+
+    return [functools.partial(give, value) for value in values]
 
 
 Flags = Mapping[str, object]

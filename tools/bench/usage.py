@@ -8,10 +8,18 @@ from pathlib import Path
 SECTOR_BYTES = 512
 
 
+def io_count(pid: int, name: str) -> int:
+    return int(Path(f"/proc/{pid}/io").read_text().split(f"\n{name}: ")[1].split()[0])
+
+
 def written_bytes(pids: Iterable[int]) -> int:
     """All that the processes have sent towards the device."""
-    counts = (Path(f"/proc/{pid}/io").read_text() for pid in pids)
-    return sum(int(text.split("\nwrite_bytes: ")[1].split()[0]) for text in counts)
+    return sum(io_count(pid, "write_bytes") for pid in pids)
+
+
+def read_bytes(pid: int) -> int:
+    """All that the process has fetched from the device, with what the kernel read ahead."""
+    return io_count(pid, "read_bytes")
 
 
 def device_bytes(folder: Path) -> int:

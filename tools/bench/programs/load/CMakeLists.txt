@@ -1,2 +1,2 @@
-add_executable(neap-load main.cc)
+add_executable(neap-load main.cc commands.cc mix_driver.cc)
 target_link_libraries(neap-load neap_cli neap_load)

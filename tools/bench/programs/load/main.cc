@@ -9,12 +9,24 @@
 //       and perhaps "delete_share": 0.1 (of the writes), or "uniform": true (for keys with no skew)
 //   {"step": "read_back"}   or "touch", which reads one key on each connection
 //   {"step": "disconnect"}
+//
+// Those send only GET, SET and DEL, and ride out faults. With --mixes it takes these steps instead,
+// which send every family of commands. A mix is a list of Ingredients, as in mix_driver.h.
+//
+//   {"step": "connect", "forwarded": true}
+//   {"step": "sweep", "mix": [{"command": "SET", "dataset": {"name": "a", "keys": 9, ...}}]}
+//   {"step": "run", "mix": [...], "seconds": 10, "pipeline": 16}
+//       or "rate": 20000, "slow_ms": 10, "misses_allowed": 2000
+//       or "turns": "connections", for one request at a time on each thread
+//       or "turns": "threads", for one in all. Each thread then takes "seconds" in its turn
 #include <iostream>
+#include <mutex>
 #include <thread>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "load/driver.h"
+#include "mix_driver.h"
 #include "os/credentials.h"
 #include "os/limits.h"
 #include "os/network.h"
@@ -24,7 +36,8 @@ namespace neap::load {
 namespace {
 
 using cli::Json;
-using Step = std::function<Task<Result<>>(Driver&)>;
+template <class AnyDriver>
+using Step = std::function<Task<Result<>>(AnyDriver&)>;
 
 struct Options {
   Target target;
@@ -32,12 +45,14 @@ struct Options {
   std::size_t threads = 1;
   std::string credentials;
   bool tls = false;
+  bool mixes = false;
 };
 
+template <class AnyDriver>
 struct Shard {
   os::Runtime runtime;
   std::unique_ptr<os::Network> network;
-  std::unique_ptr<Driver> driver;
+  std::unique_ptr<AnyDriver> driver;
   Result<> outcome;
 };
 
@@ -48,26 +63,27 @@ Result<os::Access> MakeUpAccess(const std::filesystem::path& folder) {
   return os::Access{.credentials = folder / "credentials", .client_tls = false};
 }
 
-Result<std::vector<Shard>> MakeShards(const Options& options) {
+template <class AnyDriver>
+Result<std::vector<Shard<AnyDriver>>> MakeShards(const Options& options) {
   NEAP_LET(const os::TemporaryFolder scratch, os::TemporaryFolder::Create("neap-load"));
   NEAP_LET(os::Access access, options.credentials.empty()
                                   ? MakeUpAccess(scratch.path())
                                   : os::Access{.credentials = options.credentials});
   if (options.tls) access.client_tls = true;
   const std::vector<Stripe> stripes = Stripes(options.shape);
-  std::vector<Shard> shards(std::min(options.threads, stripes.size()));
+  std::vector<Shard<AnyDriver>> shards(std::min(options.threads, stripes.size()));
   for (std::size_t i = 0; i < shards.size(); ++i) {
     std::vector<Stripe> part;
     for (std::size_t at = i; at < stripes.size(); at += shards.size()) part.push_back(stripes[at]);
-    Shard& shard = shards[i];
+    Shard<AnyDriver>& shard = shards[i];
     NEAP_LET(shard.network, os::Network::Open(shard.runtime, access));
-    shard.driver = std::make_unique<Driver>(shard.runtime, *shard.network, options.target,
-                                            options.shape, part);
+    shard.driver = std::make_unique<AnyDriver>(shard.runtime, *shard.network, options.target,
+                                               options.shape, part);
   }
   return shards;
 }
 
-Result<Step> ParseStep(const Json& json) {
+Result<Step<Driver>> ParseStep(const Json& json) {
   const std::string name = json.at("step");
   if (name == "fill") return &Driver::Fill;
   if (name == "change") {
@@ -91,6 +107,63 @@ Result<Step> ParseStep(const Json& json) {
   };
 }
 
+Result<Mix> ParseMix(const Json& json) {
+  Mix mix;
+  for (const Json& ingredient : json) {
+    NEAP_LET(const Command* command, FindCommand(ingredient.at("command").get<std::string>()));
+    const Json& data = ingredient.at("dataset");
+    const std::size_t bytes = data.at("least_bytes");
+    const Dataset dataset{data.at("name"),
+                          data.at("keys"),
+                          bytes,
+                          std::max(data.value("most_bytes", bytes), bytes),
+                          data.value("members", 0U),
+                          data.value("trim_to", 0U),
+                          data.value("ttl_s", 0U),
+                          data.value("uniform", false)};
+    if (bytes < kLeastItemBytes) {
+      return Fail(ErrorKind::kInvalid, "an item has at least {} bytes", kLeastItemBytes);
+    }
+    mix.push_back({command, dataset, std::max(ingredient.value("items", 1U), 1U),
+                   ingredient.value("weight", 1.0)});
+  }
+  if (mix.empty()) return Fail(ErrorKind::kInvalid, "the mix is empty");
+  return mix;
+}
+
+Result<Step<MixDriver>> ParseMixStep(const Json& json) {
+  const std::string name = json.at("step");
+  if (name == "connect") {
+    const bool forwarded = json.value("forwarded", false);
+    return [forwarded](MixDriver& driver) { return driver.Connect(forwarded); };
+  }
+  if (name != "sweep" && name != "run") {
+    return Fail(ErrorKind::kInvalid, "there is no step '{}' with --mixes", name);
+  }
+  NEAP_LET(const Mix mix, ParseMix(json.at("mix")));
+  if (name == "sweep") return [mix](MixDriver& driver) { return driver.Sweep(mix); };
+  const Duration duration = Scale(1s, json.at("seconds").get<double>());
+  const std::string turns = json.value("turns", "");
+  if (turns == "connections") {
+    return [=](MixDriver& driver) { return driver.RunInTurns(mix, duration); };
+  }
+  if (turns == "threads") {
+    return [=, turn = std::make_shared<std::mutex>()](MixDriver& driver) -> Task<Result<>> {
+      const std::scoped_lock lock(*turn);  // Each driver has a thread of its own to block.
+      co_return co_await driver.RunInTurns(mix, duration);
+    };
+  }
+  const double rate = json.value("rate", 0.0);
+  if (rate <= 0) {
+    const std::size_t pipeline = std::max(json.value("pipeline", 1U), 1U);
+    return [=](MixDriver& driver) { return driver.RunClosed(mix, duration, pipeline); };
+  }
+  const auto misses = std::make_shared<Misses>();
+  if (json.contains("slow_ms")) misses->slow = Scale(1ms, json.at("slow_ms").get<double>());
+  misses->allowed = json.value("misses_allowed", misses->allowed);
+  return [=](MixDriver& driver) { return driver.RunOpen(mix, duration, rate, misses); };
+}
+
 double PercentileMs(Latencies& latencies, double share) {
   return ToSeconds(latencies.Percentile(share)) * 1000;
 }
@@ -112,23 +185,30 @@ Json Describe(Latencies& latencies) {
           {"max_ms", ms(1)}};
 }
 
-Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
+template <class AnyDriver>
+Result<Json> Take(const Step<AnyDriver>& step, std::vector<Shard<AnyDriver>>& shards) {
   const os::Runtime& clock = shards.front().runtime;
   const Uptime start = clock.Now();
   std::vector<std::jthread> threads;
   threads.reserve(shards.size());
-  for (Shard& shard : shards) {
+  for (auto& shard : shards) {
     threads.emplace_back([&] { shard.outcome = shard.runtime.Run(step(*shard.driver)); });
   }
   threads.clear();
   const double seconds = ToSeconds(clock.Now() - start);
 
   Tally tally;
-  for (const Shard& shard : shards) {
+  bool gave_up = false;
+  for (const auto& shard : shards) {
     NEAP_TRY(shard.outcome);
     tally.Add(shard.driver->TakeTally());
+    if constexpr (std::is_same_v<AnyDriver, MixDriver>) gave_up |= shard.driver->TakeGaveUp();
   }
+  Latencies all = tally.reads;
+  all.Add(tally.writes);
   return Json{{"seconds", seconds},
+              {"p50_ms", PercentileMs(all, 0.5)},
+              {"p99_ms", PercentileMs(all, 0.99)},
               {"operations_per_s", tally.succeeded() / seconds},
               {"reads", Describe(tally.reads)},
               {"writes", Describe(tally.writes)},
@@ -136,22 +216,31 @@ Result<Json> Take(const Step& step, std::vector<Shard>& shards) {
               {"quiet_reads", Describe(tally.quiet_reads)},
               {"longest_read_pause_ms", ToSeconds(tally.longest_read_pause) * 1000},
               {"longest_write_pause_ms", ToSeconds(tally.longest_write_pause) * 1000},
+              {"gave_up", gave_up},
               {"failed", tally.failed},
               {"wrong", tally.wrong},
               {"first_failed", tally.first_failed},
               {"first_wrong", tally.first_wrong}};
 }
 
-Result<> TakeSteps(const Options& options) {
+template <class AnyDriver>
+Result<> TakeSteps(const Options& options, Result<Step<AnyDriver>> (*parse)(const Json&),
+                   const Step<AnyDriver>& connect) {
   os::RaiseOpenFileLimit();
-  NEAP_LET(std::vector<Shard> shards, MakeShards(options));
-  NEAP_TRY(Take(&Driver::Connect, shards));
+  NEAP_LET(auto shards, MakeShards<AnyDriver>(options));
+  NEAP_TRY(Take(connect, shards));
   for (std::string line; std::getline(std::cin, line);) {
-    NEAP_LET(const Step step, ParseStep(Json::parse(line)));
+    NEAP_LET(const Step<AnyDriver> step, parse(Json::parse(line)));
     NEAP_LET(const Json outcome, Take(step, shards));
     std::cout << outcome << '\n' << std::flush;
   }
   return {};
+}
+
+Result<> Run(const Options& options) {
+  if (!options.mixes) return TakeSteps<Driver>(options, ParseStep, &Driver::Connect);
+  return TakeSteps<MixDriver>(options, ParseMixStep,
+                              [](MixDriver& driver) { return driver.Connect(false); });
 }
 
 int Main(int argc, char** argv) {
@@ -167,6 +256,7 @@ int Main(int argc, char** argv) {
   app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
   app.add_option("--wait", options.target.wait, "Count a write once WAIT gives this many replicas");
   app.add_flag("--wait-synced", options.target.wait_synced, "Wait with WAITAOF")->needs("--wait");
+  app.add_flag("--mixes", options.mixes, "Take the steps that send every family of commands");
   app.add_option("--first-tenant", shape.first_tenant);
   app.add_option("--tenants", shape.tenants)->check(CLI::PositiveNumber);
   app.add_option("--families", shape.families, "For each tenant")->check(CLI::PositiveNumber);
@@ -176,7 +266,7 @@ int Main(int argc, char** argv) {
   app.add_option("--connections", shape.connections, "In all; at least one for each family");
   app.add_option("--seed", shape.seed);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
-  app.callback([&] { cli::ExitIfFailed(TakeSteps(options)); });
+  app.callback([&] { cli::ExitIfFailed(Run(options)); });
   CLI11_PARSE(app, argc, argv);
   return 0;
 }
