@@ -37,10 +37,18 @@ The source lost 760 lines and gained 219, and 7 of the 106 comparisons were left
 - Folders with no label, starts that 0.2 noted, keys that 0.2 left in two slices, and `neap/upgraded`.
 - The greeting of format 1. A node of 0.3 sends it until it has read its label or the catalog, also in a finished cluster.
 - `Scour`. No purge sends it now, but the drill and many tests flush a database with it.
+- The field count of a worker's `Load`. Tests of the schedule use it to make a worker give no advice.
 - Fields that nothing reads, in the middle of a message. Version 0.3 finds fields by their places.
 
 `NewestFormatOf` took any version that it did not know for the newest. So `--finish` would have accepted a node that could not read the
 new format. Now such a node counts as not ready.
+
+## What the old formats had hidden
+
+- A job's plan defaulted to format 1, so two tests of compaction ran only there. In the live formats one failed: runs that were appended a
+  few keys at a time were copied unread, and their file grew to 2.4 times its size. Now a run of less than a block is read, with its neighbours' ends.
+- More trials now keep a note of their clock from the start, and seed 41 found that a full disk left `clock.part` for good. `ReplaceFile` now removes
+  what it could not write.
 
 ## Checks that needed an old format
 
