@@ -35,7 +35,8 @@ That refuses while a host has a database that the catalog lacks.
 ## Tests
 
 `tests/admin/migration_test.cc` cuts the command off after each write, and counts the changes to disks and catalog at each refusal.
-`tests/e2e/test_migration.py` does the same to clusters of the real 0.1 and 0.2. Both found that a host made its folder `rewrites` before it had read its label. The stored sample `3` was 235 commits older than 0.3, and lacked `neap/tenures` and
+`tests/e2e/test_migration.py` does the same to clusters of the real 0.1 and 0.2. Both found that a host made its folder `rewrites` before it had read its label.
+A new host that had labelled its folder while etcd was down passed one of them only by luck of timing. It now asks first until it has joined. The stored sample `3` was 235 commits older than 0.3, and lacked `neap/tenures` and
 the file `clock`, so `3-released` was added.
 
 These cases ran the new program on an old format:

@@ -87,7 +87,8 @@ Task<Result<bool>> AwaitsRebuild(catalog::Catalog& catalog) {
   NEAP_CO_LET(const catalog::Marks marks, co_await catalog.ReadMarks());
   if (!marks.reserved.empty()) co_return true;
   NEAP_CO_LET(const auto records, co_await catalog.List());
-  co_return records.empty();
+  const bool has_none = records.empty();
+  co_return has_none;
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "catalog/old_format.h"
 #include "files/common.h"
 #include "host/old_folder.h"
 #include "host/vacancy.h"
@@ -18,8 +17,6 @@ namespace {
 using catalog::Database;
 
 constexpr Duration kCheckPause = 1s;
-// A new host starts even while the catalog is out of reach.
-constexpr Duration kCatalogLimit = 500ms;
 
 bool Lost(const Result<Label>& label) {
   return !label && label.error().kind == ErrorKind::kDamaged;
@@ -93,6 +90,7 @@ Task<Result<>> Folder::Open(std::optional<Duration> limit) {
   }
   NEAP_CO_TRY(CheckHost(found));
   NEAP_CO_TRY(co_await Admit(found.format));
+  if (found.place == 0) NEAP_CO_TRY(co_await RefuseOldCatalog(runtime_, catalog_.consensus()));
   proven_ = found.cluster.has_value();
   stored_ = found;
   id_ = found.folder ? *found.folder : FolderId{runtime_.random().Next()};
@@ -118,9 +116,7 @@ Task<Result<>> Folder::AdmitUnlabelled(std::optional<Duration> limit) {
   if (limit) reading = io::WithTimeout(runtime_, *limit, std::move(reading));
   NEAP_CO_LET(const std::optional<Format> found, co_await reading);
   if (found) co_return co_await Admit(*found);
-  const Result<> checked =
-      co_await io::WithTimeout(runtime_, kCatalogLimit, catalog::CheckNotOld(catalog_.consensus()));
-  co_return !checked && checked.error().kind == ErrorKind::kInvalid ? checked : Result<>();
+  co_return co_await RefuseOldCatalog(runtime_, catalog_.consensus());
 }
 
 Task<Result<>> Folder::RaiseIfOld(log::Log& log) {

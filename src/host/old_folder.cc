@@ -27,6 +27,13 @@ Task<Result<std::optional<Format>>> ReadLogFormat(io::Disk& disk) {
   co_return std::nullopt;
 }
 
+Task<Result<>> RefuseOldCatalog(io::Runtime& runtime, io::Consensus& consensus) {
+  constexpr Duration kLimit = 500ms;
+  const Result<> checked =
+      co_await io::WithTimeout(runtime, kLimit, catalog::CheckNotOld(consensus));
+  co_return !checked && checked.error().kind == ErrorKind::kInvalid ? checked : Result<>();
+}
+
 Task<Result<Format>> AdmitOldFolder(io::Consensus& consensus, Format found) {
   NEAP_CO_LET(const std::optional<Format> format, co_await catalog::ReadMigratedFormat(consensus));
   if (format) co_return *format;

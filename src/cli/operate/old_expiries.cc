@@ -35,7 +35,8 @@ void Store(const std::string& item, OldExpiriesFlag& given) {
 Result<> ApplyFlag(const OldExpiriesFlag& given, std::vector<ExpiryQuestion>& questions) {
   std::set<std::string> known;
   for (auto& [database, family, retention] : questions) {
-    for (const std::string& scope : {std::string(), database, database + "/" + family}) {
+    for (const std::string& scope :
+         {std::string(), database, fmt::format("{}/{}", database, family)}) {
       known.insert(scope);
       if (given.contains(scope)) retention.old_expiries = given.at(scope);
     }
