@@ -69,7 +69,7 @@ The test is `LongerRetention.IsOnTimeToo`. Such a slice is not cut, and keeps it
 
 Offering the job whenever it could finish on a worker of its own was tried first, and changed nothing: two such slices come due together.
 
-## Still open
+## What 0.3 left open
 
 A run holds up to 0.2 of an interval's writes, and leaves with the last of them. So keys that live for over 0.9 are mostly late by up to that much. Those that outlive an interval need real rewrites. With only a few dozen slices, those come in
 lumps that a pool with a fifth to spare can't take, and slices grow while they wait. That is up to 150 s late, for the three intervals that cutting them takes. `ShortRetention.Bug7_12IsOpen...` expects the first failure.
@@ -90,3 +90,31 @@ Only three times the measured load settles in time, which is no advice to give e
 On real processes with capped workers, keys that live for 0.8 of an interval were 10 to 20 s late at 40 s: after a `db purge`, or beside a mostly idle pool. 851836b is late there too.
 And a rewrite that would take 21 s was withheld from an idle pool, since its inputs expired within three times that, though after the deadline. That was up to an interval late.
 The test for a job's chance should ask about the deadline as well. That has not been tried.
+
+## Closing it
+
+Three causes were left, and each had its own cure. Figures are from `retention_test.cc`'s tenant, where 12.5 s is allowed.
+
+**A run was dated by its oldest write.** But a run holds only the latest value of each key. Unless it has a tombstone, all of it was alive at its newest write, so it is clean from then. The same goes for a merge's output.
+A run now leaves in time whenever its keys live for an interval or less, however many writes it spans. On 1.2 times the load, lives of 0.85 (seed 19), 0.95 and 1 went from 26 to 100 s late to under 1 s, with no rewrite at all.
+A run may leave a quarter of the allowed lateness after its deadline, since a life of exactly one interval is a common choice.
+
+**Jobs were withheld by a guess.** `AwaitAChance` and `HasNoChance` are gone. One function, `PurgedByExpiry`, says how far a slice will get with no job. If that is all the way, it starts none that would hold a run back. Otherwise it is an ordinary slice, and nothing is withheld.
+
+**The advice ignored the slices.** When a cap of 1.2 times the load is put on an uncut slice that is due, its job takes most of an interval. No engine can prevent that, short of cutting every database into a hundred slices.
+So `status` also advises a speed for each worker. That had been dropped on paper, because each advice would be half of the last. It is, until it reaches the load, and every step is on time:
+
+| keys live for 2; the advice is taken in interval | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the advice, over the bytes written | 24 | 13 | 7.9 | 6.6 | 5.2 | 4.0 | 4.2 |
+| worst lateness, s | 3 | 4 | 3 | 8 | 9 | 8 | 7 |
+| the same on 1.2 times the first load, all at once | 37 | 60 | 10 | 14 | 12 | 9 | |
+
+The advice counts slices that need no rewrite too, and is then 20 to 40 times one such tenant's load. One delete can make such a slice need a job. It adds no worker to a fleet of many slices.
+
+**What failed.** Keys that live for 1.02 were still up to 19 s late, for two reasons. When one flush gave every slice a run that would stay, all asked at once; each now goes by its phase. And the merge policy took such slices for lasting ones, and merged them whole just as their oldest run was to leave.
+
+**A wrong guess,** since 0.3: that a flush which borrows symbols holds scraps of older values. A file keeps only the symbols that its own values use, so short-lived runs borrow them again.
+Dating a run by the oldest write of the run above it needs no new knowledge, and was dropped on paper: a file could then outlive its interval.
+
+**Tests.** `ShortRetention.KeysThatLiveForAnIntervalNeedNoRewrite`, `LongerRetention`, `AnyRetention`, `TheAdviceComesDown...` and `ExpiringRuns.ThatOutliveTheDeadline...`. The older tests keep their pool of 1.2 times the load.

@@ -1,4 +1,4 @@
-# 8.52: a job that takes longer than the allowed lateness was late (narrowed)
+# 8.52: a job that takes longer than the allowed lateness was late
 
 **How it showed.** A review found that the promise on lateness had been given an exception for it. On simulated hosts, with a worker that takes 20 s for a database's one slice, every rewrite was 20 s late where 8 s is allowed.
 
@@ -16,9 +16,9 @@
 **Cost.** A field of format 3. Under an interval of 19 minutes, slices are smaller than 1 GiB: 100 MiB at 20 s. A database whose slice passes 65 MiB at an interval of 20 minutes, or 6 MiB at 20 s, has one more rewrite, once.
 A stall in a large job can have slices cut that did not need it, which costs half a rewrite of them. At a week nothing changes.
 
-## What is left
+## What 0.3 left
 
-`SlowWorkers.Bug8_52IsOpen...` expects the second of these to be late. Each happens once.
+Each happens once.
 
 - **The workers have just become slower.** Until a job has run on them, the host sees exactly what it would see beside fast ones, and so does the same. Waste under 2% then has it ask within 0.02 of the deadline. Any slice is late
   if they slow down enough. The margin is six times.
@@ -34,3 +34,15 @@ A burst that is still in memory is not seen until the rewrite takes it in. Flush
 | at half of it | 5.9, 8.4 | 3.7, 1.8 |
 
 It was not kept. Neither keeps the bound, since writes go on during the flush and one transaction may have 64 MiB. And at an interval of 20 s, every small database that is written hard would flush each 6 MiB, for good.
+
+## Leaving the burst out
+
+Neither objection held. The primary can remember the oldest write of each run that it makes, and a run keeps [no symbol that it does not use](7.12-advised-pool.md#closing-it).
+
+A rewrite or split that would miss its deadline now first rewrites the runs from before the burst, if that would be in time. They have every earlier write, so the slice is then purged through the burst's start. The split follows, with half an interval or more to spare.
+The load above, 1, 5 or 10 s before the deadline, was 20 s late and is now within the 8 s. The tests are `ALoadBeforeTheDeadline.*`, which also search the disks for a deleted value.
+
+At first the burst's flush folded a small, older run into itself, and took on its age. A flush that is too large for half of the allowed lateness now folds nothing.
+
+**Cost.** The older runs are rewritten twice. **Limits.** A new primary does not know the runs' ages. A range delete may have dropped a run that overwrote something, and an orphan's delete is always new, so neither kind of slice can do this.
+Workers that suddenly slow down stay as they were: nothing foretells that. [The promises](../../docs/promises.md#rewrites) say so.

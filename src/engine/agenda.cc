@@ -178,7 +178,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     return std::nullopt;
   }
   if (lane == kPeriodic) {
-    if (entry.called && !HasNoChance(slice)) return slice.state.purged_through;
+    if (entry.called && PurgedWithNoJob(slice) < Instant::max()) return slice.state.purged_through;
     const Duration stood_still = std::max(entry.clock_offset - clock_offset_, Duration::zero());
     return Trigger(slice) - stood_still;
   }
@@ -187,10 +187,10 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
-  if (lane == kSplit && HasNoChance(slice)) return std::nullopt;
-  const bool wanted = lane == kSplit ? slice.wasteful || Oversize(slice) || Untried(entry)
-                                     : !jobs_.MergeInputs(slice).empty();
-  return wanted ? std::optional(context_.journal.Now()) : std::nullopt;
+  if (lane == kSplit && !slice.wasteful && !Oversize(slice) && !Untried(entry)) return std::nullopt;
+  const Runs inputs = lane == kSplit ? slice.runs : jobs_.MergeInputs(slice);
+  if (inputs.empty() || OnlyHinders(slice, inputs)) return std::nullopt;
+  return context_.journal.Now();
 }
 
 bool Agenda::Oversize(const LiveSlice& slice) const {
@@ -200,11 +200,7 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
   const std::uint64_t limit =
       std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
   const std::uint64_t bytes = SizeBytes(slice.runs);
-  const schedule::JobSize size = JobSizeOf(context_);
-  // A job that the cap makes long would only keep its runs from leaving.
-  if (size.Takes(bytes) > schedule::Allowance(context_.settings.interval) && PurgesItself(slice))
-    return false;
-  return bytes / 2 >= limit || size.Outgrown(bytes, oldest.size_bytes());
+  return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
 }
 
 // It is better to learn now that a slice takes too long than at its deadline. One that was as large
@@ -219,54 +215,42 @@ bool Agenda::Untried(const Entry& entry) const {
 Instant Agenda::Trigger(const LiveSlice& slice) const {
   const schedule::Steering steering = SteeringOf(context_, slice.family);
   const Instant trigger = steering.Trigger(slice.state);
-  const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
   const Instant deadline = steering.Deadline(slice.state);
-  if (HasNoChance(slice)) {
-    // Only in case its oldest run does not leave.
-    const Duration offset = context_.manifest.schedule.setback.offset;
-    const Instant gone =
-        GoneBy(RunSpan(slice.runs).last(1)).value_or(ToExpiry(deadline - offset)) + offset;
-    return std::max({trigger, deadline, gone + schedule::Allowance(context_.settings.interval)});
-  }
-  if (steering.Missed(slice.state)) return trigger;
-  // Under office hours the pool may be closed by then, and by the deadline that follows.
-  if (!pool_clock_ && PurgesItself(slice)) return deadline;
-  return std::min(trigger, deadline - head_start);
+  const Duration head_start = JobSizeOf(context_).HeadStart(SizeBytes(slice.runs));
+  const Instant purged = PurgedWithNoJob(slice);
+  if (purged == slice.state.purged_through)
+    return steering.Missed(slice.state) ? trigger : std::min(trigger, deadline - head_start);
+
+  // This is only in case its oldest run does not leave after all.
+  const Instant last_resort = std::max(trigger, deadline + (2 * LapseSlack(context_)));
+  if (purged == Instant::max()) return last_resort;
+  // One flush gives many slices the run that will stay, so they must not all go by its deadline.
+  const Instant later = purged + context_.settings.interval;
+  return std::min({last_resort, later - head_start, steering.PhaseBefore(slice.state, later)});
 }
 
-// Whether all of its runs will expire within an interval, and leave one by one with no job.
-bool Agenda::ShedsItsRuns(const LiveSlice& slice) const {
-  const RunSpan runs = slice.runs;
-  return runs.size() > 1 && tree_.size_bytes() >= LeastBytesToSearch(context_) &&
-         slice.family != context_.settings.hidden_family() &&
-         GoneBy(runs).value_or(Expiry::max()) <=
-             ToExpiry(context_.Horizon() + context_.settings.interval);
+// Under office hours it can't count on expiry, since the pool may be closed if that fails it.
+Instant Agenda::PurgedWithNoJob(const LiveSlice& slice) const {
+  return pool_clock_ ? slice.state.purged_through : PurgedByExpiry(context_, tree_, slice);
 }
 
-// Whether its oldest run will expire in time, and so put its deadline off with no job. The
-// others must be short-lived too, or the job that they need would be found too late.
-bool Agenda::PurgesItself(const LiveSlice& slice) const {
-  const RunSpan runs = slice.runs;
-  const Instant deadline = slice.state.purged_through + context_.settings.interval -
-                           context_.manifest.schedule.setback.offset;
-  return ShedsItsRuns(slice) && GoneBy(runs.last(1)).value_or(Expiry::max()) < ToExpiry(deadline) &&
-         CleanFrom(runs.first(runs.size() - 1)) > slice.state.purged_through;
-}
-
-// Whether the cap leaves a job on it no chance. That job would never be offered, and would keep the
-// oldest run until the newest had expired.
-bool Agenda::HasNoChance(const LiveSlice& slice) const {
-  if (!ShedsItsRuns(slice)) return false;
-  const Duration life = GoneBy(slice.runs).value_or(Expiry::max()) - ToExpiry(context_.Horizon());
-  return life > 0s && JobSizeOf(context_).Takes(SizeBytes(slice.runs)) > life;
+// Such a job would keep the runs from leaving, and so make a slice late that needs no job at all.
+bool Agenda::OnlyHinders(const LiveSlice& slice, RunSpan inputs) const {
+  if (inputs.empty() || PurgedByExpiry(context_, tree_, slice) < Instant::max()) return false;
+  // Dead space is worth holding a run back for, as long as the job can end before all have expired.
+  const RunSpan leaving = slice.wasteful ? inputs : inputs.last(1);
+  const Duration life = GoneBy(leaving).value_or(Expiry::max()) - ToExpiry(context_.Horizon());
+  return JobSizeOf(context_).Takes(SizeBytes(inputs)) >
+         std::max(life, Duration{}) + LapseSlack(context_);
 }
 
 Instant Agenda::NextRewrite(const LiveSlice& slice) const {
-  // One that waits for its runs to leave is due all the same, and has no turn in a catch-up.
-  const Instant trigger =
-      HasNoChance(slice) ? SteeringOf(context_, slice.family).Trigger(slice.state) : Trigger(slice);
+  const schedule::Steering steering = SteeringOf(context_, slice.family);
+  // Only a turn in a catch-up is shown as after the deadline.
+  const Instant next = std::min(
+      Trigger(slice), std::max(steering.Deadline(slice.state), steering.Trigger(slice.state)));
   const Instant erasure = context_.settings.purge_before;
-  return slice.state.purged_through < erasure ? std::min(trigger, erasure) : trigger;
+  return slice.state.purged_through < erasure ? std::min(next, erasure) : next;
 }
 
 bool Agenda::HeldBack(Lane lane) const {

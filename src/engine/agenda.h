@@ -86,9 +86,8 @@ class Agenda {
   [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   [[nodiscard]] bool Untried(const Entry& entry) const;
-  [[nodiscard]] bool ShedsItsRuns(const LiveSlice& slice) const;
-  [[nodiscard]] bool PurgesItself(const LiveSlice& slice) const;
-  [[nodiscard]] bool HasNoChance(const LiveSlice& slice) const;
+  [[nodiscard]] Instant PurgedWithNoJob(const LiveSlice& slice) const;
+  [[nodiscard]] bool OnlyHinders(const LiveSlice& slice, RunSpan inputs) const;
   // Null if the slice has gone.
   [[nodiscard]] Entry* Find(const LiveSlice& slice);
 

@@ -168,7 +168,8 @@ Task<> Editor::ReserveAll(std::vector<Reserving> batch) {
     return !excerpts;
   });
 
-  Intake intake(context_, tree_, {.fold = true});
+  Intake intake(context_, tree_,
+                {.fold = true, .oldest_write = memtables_.active()->oldest_time()});
   Result<> taken;
   for (auto& [slice, excerpt] : parts) {
     const LogIndex ahead_index = excerpt.empty() ? 0 : moment.index;

@@ -162,9 +162,12 @@ Task<Result<>> Flusher::Write(LogIndex through) {
   std::vector<std::size_t> left_in_top(tree_.families());
   {
     // After a failure, which may have been a damaged run, the flush does without folding.
-    Intake intake(
-        context_, tree_,
-        {failure_.empty(), through, flushed->empty() ? Instant{} : flushed->oldest_time(), part});
+    Intake intake(context_, tree_,
+                  {.fold = failure_.empty(),
+                   .oldest_write = flushed->oldest_time(),
+                   .flushed_index = through,
+                   .through = std::min(flushed->newest_time(), context_.LogHorizon()),
+                   .part = part});
     for (FamilyIndex family = 0; family < tree_.families(); ++family) {
       if (flushed->keys(family) == nullptr) continue;
       sorted[family] = co_await Sort(family);

@@ -13,16 +13,11 @@
 namespace neap::engine {
 namespace {
 
-bool DeleteRanges(const Runs& runs) {
-  return std::any_of(runs.begin(), runs.end(),
-                     [](const auto& run) { return run->record().counts.deleted_ranges > 0; });
-}
-
 Result<Change> PlanMerge(const Context& context, const Merged& merged) {
   Stack stack = static_cast<const Stack&>(*merged.slice);
   Runs& runs = stack.runs;
   const auto found = std::ranges::search(runs, merged.inputs);
-  if (found.empty() || merged.inputs.back()->reserved) {
+  if (found.empty() || (merged.inputs.back()->reserved && !merged.purged_through)) {
     Rare<"engine: merge overtaken">();
     return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the merge's inputs");
   }
@@ -35,6 +30,8 @@ Result<Change> PlanMerge(const Context& context, const Merged& merged) {
     Rare<"engine: a slice was purged by its runs expiring">();
     stack.state.purged_through = CleanFrom(runs);
   }
+  stack.state.purged_through =
+      std::max(stack.state.purged_through, merged.purged_through.value_or(Instant{}));
   return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
 }
 
@@ -65,9 +62,9 @@ Task<Result<>> Restack(const Context& context, Runs& stack, Instant floor, Runs 
   DropCovered(stack, deleted, bounds);
   const std::size_t bytes = deleted.memory_bytes();
   io::Discard(context.shared.runtime, bytes, std::move(deleted));
-  NEAP_CO_LET(stack,
-              co_await StackRun(context, {.runs = std::move(newer), .bounds = std::move(bounds)},
-                                std::move(stack), floor));
+  Newer late{.bounds = std::move(bounds), .through = newer.front()->clean_from};
+  late.runs = std::move(newer);
+  NEAP_CO_LET(stack, co_await StackRun(context, std::move(late), std::move(stack), floor));
   co_return {};
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -17,6 +18,8 @@ struct Merged {
   SliceRef slice;
   Runs inputs;
   Runs outputs;  // One, or none if nothing was left.
+  // If the rewrite that has reserved the slice purged these first: what that makes true of it.
+  std::optional<Instant> purged_through;
 };
 
 struct Rewritten {

@@ -123,15 +123,25 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   DropCovered(stack.runs, deleted, place.bounds);
 
   Newer newer{std::move(excerpt), {}, std::move(place.bounds), std::move(deleted)};
-  newer.clean_from = has_news ? options_.oldest_write : Instant::max();
-  for (const LiveTopRun& top : tree_.Above(slice))
-    newer.clean_from = std::min(newer.clean_from, top.floor);
+  if (has_news) {
+    newer.oldest_write = options_.oldest_write;
+    newer.through = options_.through;
+  }
+  for (const LiveTopRun& top : tree_.Above(slice)) {
+    newer.oldest_write = std::min(newer.oldest_write, top.floor);
+    newer.through = std::max(newer.through, top.floor);
+  }
   const bool owed = !tree_.Above(slice).empty();
   // Nothing in the top is left to take in then, and so it need not be readable.
   if (!CoversAll(newer.deleted, newer.bounds)) {
     for (const LiveTopRun& top : tree_.Above(slice)) newer.runs.push_back(top.run);
   }
-  std::size_t folded = options_.fold && (owed || has_news) ? CountFolded(slice, stack.runs) : 0;
+  newer.top_runs = newer.runs.size();
+  // A burst stays apart from older writes, so that a rewrite can leave it out.
+  const bool burst = newer.excerpt.Holds(
+      JobSizeOf(context_).BytesWithin(schedule::Allowance(context_.settings.interval) / 2));
+  std::size_t folded =
+      options_.fold && (owed || has_news) && !burst ? CountFolded(slice, stack.runs) : 0;
   // A fold leaves out what lies beyond the slice's bounds.
   if (tree_.HasStrays(slice) && std::ranges::none_of(stack.runs, &RunFile::damaged) &&
       !IsBlind(*tree_.After(slice))) {
@@ -140,9 +150,6 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   }
   const auto end = stack.runs.begin() + static_cast<std::ptrdiff_t>(folded);
   newer.runs.insert(newer.runs.end(), stack.runs.begin(), end);
-  // With nothing left below, the new run keeps no trace of what those that it folds had hidden.
-  if (end != stack.runs.end() || newer.clean_from == Instant::max())
-    newer.clean_from = std::min(newer.clean_from, CleanFrom({stack.runs.begin(), end}));
   stack.runs.erase(stack.runs.begin(), end);
   if (slice.forsaken) {
     stack.runs.clear();
@@ -168,8 +175,11 @@ Task<Result<>> Intake::Begin(FamilyIndex family, SliceRef previous, Excerpt exce
     stack.state = SteeringOf(context_, family)
                       .Rewritten({&previous->state, 1}, fresh, schedule::Cause::kWrites, {});
   }
+  Newer newer{.excerpt = std::move(excerpt),
+              .oldest_write = options_.oldest_write,
+              .through = options_.through};
   NEAP_CO_LET(stack.runs,
-              co_await StackRun(context_, {std::move(excerpt)}, {}, stack.state.purged_through));
+              co_await StackRun(context_, std::move(newer), {}, stack.state.purged_through));
   if (!previous) {
     draft_.changes.push_back({family, {}, {std::move(stack)}});
     co_return {};

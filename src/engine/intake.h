@@ -25,10 +25,12 @@ void ForgetTaken(Excerpt& excerpt, const LiveSlice& slice, Expiry now);
 class Intake {
  public:
   struct Options {
-    bool fold = false;  // Small runs may be folded into the new ones.
-    // If it is a flush: its last entry, its oldest write, and any slice's part of its writes.
+    bool fold = false;       // Small runs may be folded into the new ones.
+    Instant oldest_write{};  // Of the memtable that the excerpts are from.
+    // If it is a flush: its last entry, a time that no later entry is before, and any slice's part
+    // of its writes.
     std::optional<LogIndex> flushed_index;
-    Instant oldest_write{};
+    Instant through{};
     std::function<Excerpt(const Place&)> part;
   };
 

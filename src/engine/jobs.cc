@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/rare.h"
+#include "engine/lapsed.h"
 #include "engine/latecomers.h"
 #include "engine/merge_policy.h"
 #include "schedule/backoff.h"
@@ -23,8 +24,6 @@ constexpr int kReadiedShare = 4;
 
 // Between looks at a job whose inputs have expired, but still hide older values.
 constexpr Expiry::duration kLapseLook = 250ms;
-// In each interval, by a job that the cap leaves no chance.
-constexpr int kLooksAtTheCap = 100;
 
 // A refused rewrite keeps its inputs for no longer, since erasures and merges wait for them.
 constexpr Duration kLongestInARush = 7s;
@@ -56,16 +55,6 @@ Task<Result<std::uint64_t>> LargestSectionBytes(Runs runs) {
     largest = std::max(largest, bytes);
   }
   co_return largest;
-}
-
-// Under the workers' cap a job may take longer than its inputs live. It would be thrown away.
-Task<> AwaitAChance(const Context& context, std::uint64_t bytes, Expiry gone_by) {
-  for (;;) {
-    const Duration life = gone_by - ToExpiry(context.Horizon());
-    if (life <= 0s || JobSizeOf(context).Takes(bytes) <= life) co_return;
-    const Duration look = std::min(life, context.settings.interval / kLooksAtTheCap);
-    co_await io::Sleep(context.shared.runtime, look + kLapseLook);
-  }
 }
 
 // A round of the editor readies a rush of rewrites at one moment, far more than workers have places
@@ -127,7 +116,8 @@ Runs Jobs::MergeInputs(const LiveSlice& slice) const {
   const Expiry now = ToExpiry(context_.Horizon());
   Runs inputs = slice.runs;
   // Those that outlive an interval are joined by the periodic rewrite anyway.
-  if (GoneBy(slice.runs).value_or(Expiry::max()) < ToExpiry(now + settings.interval)) {
+  if (GoneBy(slice.runs).value_or(Expiry::max()) <=
+      ToExpiry(now + settings.interval + LapseSlack(context_))) {
     std::vector<Duration> lives;
     for (const RunRef& run : slice.runs)
       lives.emplace_back(run->record().gone_by.value_or(now) - now);
@@ -151,6 +141,8 @@ Task<Result<>> Jobs::Merge(SliceRef slice, Ask ask, std::function<void()> on_tak
 Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   // With nothing below them, tombstones can go. That is no purge: newer runs may lie above by now.
   const bool oldest = inputs.back() == slice->runs.back();
+  // A range delete drops the runs that it covers, and with them what they had overwritten.
+  const bool may_have_gaps = DeleteRanges(slice->runs);
   pool::Job job{
       .claim = ClaimFor(schedule::Share::kMerge, ask.first),
       .plan = {oldest ? table::Plan::Kind::kRewrite : table::Plan::Kind::kMerge,
@@ -167,8 +159,11 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   }
   job.slices = {Inputs(inputs)};
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
-  for (const RunRef& run : done.outputs)
-    run->clean_from = oldest ? inputs.front()->clean_from : CleanFrom(inputs);
+  for (const RunRef& run : done.outputs) {
+    run->oldest_write = OldestWrite(inputs);
+    run->clean_from =
+        may_have_gaps || NamesDeletedKeys(*run) ? CleanFrom(inputs) : inputs.front()->clean_from;
+  }
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
   if (done.tab) done.tab->Keep();
 
@@ -182,7 +177,14 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
 Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause, Ask ask) {
   const io::Runtime& runtime = context_.shared.runtime;
   const Uptime began = runtime.Now();
-  NEAP_CO_LET(const std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause));
+  NEAP_CO_LET(std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause));
+  if (const std::optional<std::size_t> newer = RunsToLeaveOut(*reservation)) {
+    NEAP_CO_TRY(co_await PurgeOlderRuns(*reservation, *newer));
+    // Its deadline is now far off, and what is left to do is a split.
+    if (cause == schedule::Cause::kPeriodic) cause = schedule::Cause::kWrites;
+    reservation.reset();
+    NEAP_CO_LET(reservation, co_await Reserve(slices, cause));
+  }
   if (reservation->held.empty()) co_return {};
   const Runs inputs = reservation->inputs();
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
@@ -228,6 +230,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
   for (const RunRef& run : done.outputs) {
     run->rewritten = true;
+    run->clean_from = reservation->moment.time;
     stacks.push_back({run});
   }
   const schedule::SliceState state =
@@ -250,6 +253,53 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   (by_writes ? counters.merge_output_bytes : counters.rewrite_output_bytes) +=
       SizeBytes(done.outputs);
   if (cause == schedule::Cause::kPeriodic) Tell(family, *reservation, ask, done.tab == nullptr);
+  co_return {};
+}
+
+std::optional<std::size_t> Jobs::RunsToLeaveOut(const Reservation& reservation) const {
+  if (reservation.held.size() != 1) return std::nullopt;
+  const auto& [slice, state, runs] = reservation.held.front();
+  // The deletes of orphans are newer than the runs that hold those, however long ago they died.
+  if (slice->family == context_.settings.hidden_family() || DeleteRanges(runs)) return std::nullopt;
+  const Duration interval = context_.settings.interval;
+  const Instant now = context_.journal.Now();
+  const Instant recent = now - (interval / 2);
+  const std::uint64_t most_bytes = JobSizeOf(context_).BytesWithin(
+      state.purged_through + interval + schedule::Allowance(interval) - now);
+  if (state.purged_through >= recent || SizeBytes(runs) <= most_bytes) return std::nullopt;
+  const auto older =
+      std::ranges::find_if(runs, [&](const RunRef& run) { return run->oldest_write < recent; });
+  if (older == runs.end() || SizeBytes({older, runs.end()}) > most_bytes) return std::nullopt;
+  return older - runs.begin();
+}
+
+Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer) {
+  Rare<"engine: a rewrite left out a burst">();
+  const auto& [slice, state, runs] = reservation.held.front();
+  const RunSpan above = RunSpan(runs).first(newer);
+  const Runs inputs(runs.begin() + static_cast<std::ptrdiff_t>(newer), runs.end());
+  const Instant moment = reservation.moment.time;
+  // The older runs have every write from before those of the newer.
+  const Instant through = std::min({OldestWrite(above), CleanFrom(above), moment});
+  NEAP_CO_TRY(co_await AwaitRepairs(inputs));
+  pool::Job job{
+      .claim = ClaimFor(schedule::Share::kRewrite, SteeringOf(context_, slice->family).Due(state)),
+      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.journal.KeyTime(moment)),
+               context_.settings.compression, kUnsplitBytes},
+      .floor = through};
+  job.slices = {Inputs(inputs)};
+  job.reason = {pool::Purpose::kPeriodic, through - state.purged_through};
+  job.behind = context_.shared.runtime.Now();
+  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
+  for (const RunRef& run : done.outputs) run->clean_from = through;
+  reservation.Extend(done.outputs);
+  NEAP_CO_TRY(co_await editor_.Install(Merged{slice, inputs, done.outputs, through}));
+  if (done.tab) done.tab->Keep();
+
+  Counters& counters = context_.shared.counters;
+  ++counters.rewrites;
+  counters.rewrite_input_bytes += SizeBytes(inputs);
+  counters.rewrite_output_bytes += SizeBytes(done.outputs);
   co_return {};
 }
 
@@ -330,8 +380,6 @@ Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
 
 Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
   const std::optional<Expiry> gone_by = GoneBy(inputs);
-  if (gone_by && job.reason.purpose != pool::Purpose::kErasure)
-    co_await AwaitAChance(context_, SizeBytes(inputs), *gone_by);
   NEAP_CO_LET(const std::uint64_t section_bytes, co_await LargestSectionBytes(std::move(inputs)));
   std::optional<HeavyJobs::Claim> memory;
   if (Shared& shared = context_.shared; section_bytes > HeavyJobs::kLightBytes) {

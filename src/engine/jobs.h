@@ -49,6 +49,11 @@ class Jobs {
   };
 
   Task<Result<>> MergeInPool(SliceRef slice, Runs inputs, Ask ask);
+  // A burst of writes may have made a rewrite too long for its deadline. If one of only the older
+  // runs would be in time, this is how many of the newest it leaves out.
+  [[nodiscard]] std::optional<std::size_t> RunsToLeaveOut(const Reservation& reservation) const;
+  // Purges the slice through the time when the burst began.
+  Task<Result<>> PurgeOlderRuns(Reservation& reservation, std::size_t newer);
   Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
                                                      schedule::Cause cause);
   [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given,

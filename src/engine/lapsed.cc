@@ -43,6 +43,24 @@ Task<Result<>> DropFrom(const Context& context, SliceRef slice, Expiry now, Edit
 
 }  // namespace
 
+Instant PurgedByExpiry(const Context& context, const Tree& tree, const LiveSlice& slice) {
+  const Instant purged = slice.state.purged_through;
+  if (tree.size_bytes() < LeastBytesToSearch(context) ||
+      slice.family == context.settings.hidden_family()) {
+    return purged;
+  }
+  const Duration longest = context.settings.interval + LapseSlack(context);
+  Instant reached = Instant::max();
+  Instant clean = Instant::max();
+  for (const RunRef& run : slice.runs) {
+    // When a run comes to be the oldest, the slice is as clean as it and those above it are.
+    clean = run == slice.runs.back() ? purged : std::max(std::min(clean, run->clean_from), purged);
+    const Expiry latest = ToExpiry(context.journal.KeyTime(clean + longest));
+    if (run->record().gone_by.value_or(Expiry::max()) > latest) reached = clean;
+  }
+  return reached;
+}
+
 Task<Expiry> DropLapsedRuns(const Context& context, const Tree& tree, Editor& editor) {
   const Expiry now = ToExpiry(context.Horizon());
   Expiry next = Expiry::max();

@@ -50,8 +50,9 @@ class Memtable {
   // It calls `pause` after each tenth of a millisecond or so.
   Task<> Order(FamilyIndex family, std::function<Task<>()> pause) const;
 
-  // These need an entry.
-  [[nodiscard]] Instant oldest_time() const { return entries_.front().time; }
+  [[nodiscard]] Instant oldest_time() const { return empty() ? Instant{} : entries_.front().time; }
+  [[nodiscard]] Instant newest_time() const { return empty() ? Instant{} : entries_.back().time; }
+  // It needs an entry.
   [[nodiscard]] LogIndex newest_index() const { return entries_.back().index; }
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }

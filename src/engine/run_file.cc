@@ -159,6 +159,21 @@ Instant CleanFrom(RunSpan runs) {
   return least;
 }
 
+Instant OldestWrite(RunSpan runs) {
+  Instant least = Instant::max();
+  for (const RunRef& run : runs) least = std::min(least, run->oldest_write);
+  return least;
+}
+
+bool DeleteRanges(RunSpan runs) {
+  return std::ranges::any_of(
+      runs, [](const RunRef& run) { return run->record().counts.deleted_ranges > 0; });
+}
+
+bool NamesDeletedKeys(const RunFile& run) {
+  return run.record().counts.tombstones > 0 || run.record().counts.deleted_ranges > 0;
+}
+
 std::uint64_t SizeBytes(RunSpan runs) {
   std::uint64_t bytes = 0;
   for (const auto& run : runs) bytes += run->size_bytes();

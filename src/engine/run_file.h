@@ -58,9 +58,11 @@ class RunFile {
   std::uint16_t salvages = 0;
   bool left = false;  // It is no longer in the manifest.
   bool rewritten;     // A rewrite made it, so another would not split it further.
-  // Nothing that was deleted, overwritten or expired before this is in it. Known only for runs that
-  // were put on short-lived ones, and before format 3 only to the primary that made them.
+  // Nothing that was deleted, overwritten or expired before this is in it, and no write from before
+  // this has yet to reach it or the runs below. It is stored only for a run that will expire.
   Instant clean_from;
+  // It holds no write from before this. Only the primary that made it knows.
+  Instant oldest_write{};
 
  private:
   Task<Result<>> Read();
@@ -93,8 +95,13 @@ void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
 [[nodiscard]] std::string_view GreatestKey(RunSpan runs);
 // The time that none of their values outlives, if that is known and near enough to be an Instant.
 [[nodiscard]] std::optional<table::Expiry> GoneBy(RunSpan runs);
-// The least of theirs. Instant::max() if there are none.
+// These two are the least of theirs, or Instant::max() if there are none.
 [[nodiscard]] Instant CleanFrom(RunSpan runs);
+[[nodiscard]] Instant OldestWrite(RunSpan runs);
+// Whether one has a range tombstone.
+[[nodiscard]] bool DeleteRanges(RunSpan runs);
+// Whether it has a tombstone of either kind, and so the name of a deleted key.
+[[nodiscard]] bool NamesDeletedKeys(const RunFile& run);
 [[nodiscard]] std::uint64_t SizeBytes(RunSpan runs);
 
 }  // namespace neap::engine

@@ -81,17 +81,19 @@ Task<table::RangeSet> JoinDeleted(io::Runtime& runtime, table::RangeSet deleted,
 Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Instant floor) {
   io::Runtime& runtime = context.shared.runtime;
   RunBuilder builder(context, Reach(older), floor);
-  // Symbols are scraps of old values, so a run that is to outlive those below takes none of theirs.
-  const bool short_lived = GoneBy(older).value_or(Expiry::max()) <
-                           ToExpiry(context.Horizon() + context.settings.interval);
-  co_await builder.ChooseSymbols(newer.excerpt, short_lived ? RunSpan() : RunSpan(older));
+  co_await builder.ChooseSymbols(newer.excerpt, older);
   if (!newer.excerpt.deleted.empty()) newer.deleted = co_await TakeDeleted(runtime, newer.excerpt);
   NEAP_CO_TRY(co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt)
                                            : AddMerged(builder, newer, context.chores)));
   table::RangeSet deleted = co_await JoinDeleted(runtime, std::move(newer.deleted), newer.runs);
   NEAP_CO_LET(RunRef run, co_await builder.Finish(std::move(deleted)));
-  if (run && short_lived) run->clean_from = newer.clean_from;
-  if (run) older.insert(older.begin(), std::move(run));
+  if (!run) co_return older;
+  // It has only the latest value of each key. So but for deletes, all of it was alive at the end.
+  const RunSpan folded = RunSpan(newer.runs).subspan(newer.top_runs);
+  run->oldest_write = std::min(newer.oldest_write, OldestWrite(folded));
+  run->clean_from = std::min(newer.oldest_write, CleanFrom(folded));
+  if (!NamesDeletedKeys(*run)) run->clean_from = std::max(run->clean_from, newer.through);
+  older.insert(older.begin(), std::move(run));
   co_return older;
 }
 

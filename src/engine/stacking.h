@@ -16,7 +16,11 @@ struct Newer {
   Runs runs;
   table::KeyRange bounds;   // Entries of the runs that lie outside are left out.
   table::RangeSet deleted;  // The excerpt's, if they have been taken from it.
-  Instant clean_from{};     // Of all of that, if it is known.
+  // The excerpt has the slice's writes from the first of these times until the second, as far as
+  // they are known. So do those of the runs that are in the top, whose own times are not.
+  Instant oldest_write = Instant::max();
+  Instant through{};
+  std::size_t top_runs = 0;
 };
 
 // A flood of range deletes leaves more than the loop could copy in one turn.

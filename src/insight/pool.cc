@@ -42,6 +42,16 @@ struct Books {
   double seen = 0;
 };
 
+std::uint64_t LargestSlice(const DatabaseView& view) {
+  if (view.engine() == nullptr) return 0;
+  std::uint64_t largest = view.engine()->largest_slice_bytes;
+  // It is no less than any family's mean.
+  for (const engine::FamilyReport& family : view.engine()->families) {
+    if (family.slices > 0) largest = std::max(largest, family.bytes / family.slices);
+  }
+  return largest;
+}
+
 Load LoadOf(const admin::Survey& survey) {
   Books hosts;
   Books workers;
@@ -63,7 +73,11 @@ Load LoadOf(const admin::Survey& survey) {
       load.work.*kind.amount /= seen;
   }
   for (const DatabaseView& view : survey.databases) {
-    if (!view.record.dropped) load.nominal += Nominal(view, view.record.settings.interval);
+    if (view.record.dropped) continue;
+    const Duration interval = view.record.settings.interval;
+    load.nominal += Nominal(view, interval);
+    load.least_speed =
+        std::max(load.least_speed, schedule::LeastBytesPerS(LargestSlice(view), interval));
   }
   // The survey may have only one database, and the hosts leave out those that nobody leads.
   load.nominal = std::max(load.nominal, led);
@@ -71,16 +85,6 @@ Load LoadOf(const admin::Survey& survey) {
   load.growth = std::max(load.work.periodic - load.nominal - spared, 0.0);
   load.work.periodic = std::max(load.work.periodic, load.nominal - spared);
   return load;
-}
-
-std::uint64_t LargestSlice(const DatabaseView& view) {
-  if (view.engine() == nullptr) return 0;
-  std::uint64_t largest = view.engine()->largest_slice_bytes;
-  // It is no less than any family's mean.
-  for (const engine::FamilyReport& family : view.engine()->families) {
-    if (family.slices > 0) largest = std::max(largest, family.bytes / family.slices);
-  }
-  return largest;
 }
 
 // How long a job takes, if that is more than a rewrite may be late.
@@ -125,7 +129,7 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
 std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::string_view cannot) {
   const std::optional<std::uint64_t> workers = pool.WorkersFor(needed);
   if (!workers || *pool.capacity >= needed) return std::nullopt;
-  const std::uint64_t catch_up = *pool.WorkersFor(pool.load.CatchUp());
+  const std::uint64_t catch_up = *pool.WorkersFor(pool.load.CatchUpOnceCut());
   return Hindrance{
       fmt::format("The pool has {}/s of work on average, and can do {}/s: too little to {}.",
                   FormatSize(pool.load.Total()), FormatSize(*pool.capacity), cannot),
@@ -137,17 +141,21 @@ std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::st
 }
 
 std::optional<Hindrance> TooSmallForDeadlines(const PoolHealth& pool) {
-  return TooSmall(pool, pool.load.Steady(), "keep deadlines");
+  return TooSmall(pool, pool.load.SteadyOnceCut(), "keep deadlines");
 }
 
 }  // namespace
 
-double Load::Steady() const { return kSteadyHeadroom * Total(); }
+double Load::Steady() const { return std::max(SteadyOnceCut(), least_speed); }
 
-double Load::CatchUp() const {
+double Load::CatchUp() const { return std::max(CatchUpOnceCut(), least_speed); }
+
+double Load::SteadyOnceCut() const { return kSteadyHeadroom * Total(); }
+
+double Load::CatchUpOnceCut() const {
   const double by_writes = Total() - work.periodic;
   const double overdue = std::max(nominal, work.periodic) + (kGrowthInAnOutage * growth);
-  return std::max(Steady(), (kCatchUpHeadroom * overdue) + by_writes);
+  return std::max(SteadyOnceCut(), (kCatchUpHeadroom * overdue) + by_writes);
 }
 
 std::string PoolHealth::WhyStopped() const {
@@ -200,7 +208,8 @@ std::vector<Finding> CheckPoolSize(const admin::Survey& survey, const PoolHealth
   std::vector<Finding> findings;
   if (const auto small = TooSmallForDeadlines(pool)) {
     findings.push_back({Severity::kProblem, "pool", small->cause, small->cure});
-  } else if (const auto tight = TooSmall(pool, pool.load.CatchUp(), "catch up after an outage")) {
+  } else if (const auto tight =
+                 TooSmall(pool, pool.load.CatchUpOnceCut(), "catch up after an outage")) {
     findings.push_back({Severity::kWarning, "pool", tight->cause, tight->cure});
   }
 

@@ -18,12 +18,18 @@ struct Load {
   [[nodiscard]] double Steady() const;
   // The capacity that keeps the bound after an outage that leaves every slice overdue.
   [[nodiscard]] double CatchUp() const;
+  // The same two, if slices were small enough. Adding workers can give only this much.
+  [[nodiscard]] double SteadyOnceCut() const;
+  [[nodiscard]] double CatchUpOnceCut() const;
 
   // As it was booked. Periodic rewrites count for no less than they are about to need.
   pool::Work work;
   double nominal = 0;  // Each database's bytes over its interval.
   // By how much periodic rewrites exceed that, because slices grow until their turn.
   double growth = 0;
+  // The lowest cap on a worker under which the largest slices are on time. It falls as they are
+  // cut.
+  double least_speed = 0;
 };
 
 // Of the workers that answered.

@@ -18,6 +18,7 @@ constexpr std::uint64_t kMostCuts = 3;
 
 // A long job shares its worker with the many short ones that its neighbours have become.
 constexpr double kSharing = 3;
+constexpr double kUsualSharing = 1.5;
 // Longer than any interval, and short enough for a Duration.
 constexpr double kNeverS = 1e12;
 // In intervals. A pool that is slower still was throttled on purpose, and asking early won't help.
@@ -82,6 +83,13 @@ Duration JobSize::Takes(std::uint64_t bytes) const {
   return worker_bytes_per_s > 0 ? SharedTime(bytes, worker_bytes_per_s) : Duration{};
 }
 
+std::uint64_t JobSize::BytesWithin(Duration time) const {
+  const bool untimed = measured_bytes_per_s == 0 && !Capped(*this);
+  const double bytes_per_s =
+      untimed ? kSlowestBytesPerS : static_cast<double>(BytesPerS(*this)) / kUsualSharing;
+  return static_cast<std::uint64_t>(std::max(ToSeconds(time), 0.0) * bytes_per_s);
+}
+
 Duration JobSize::HeadStart(std::uint64_t bytes) const {
   if (CutBytes() == slice_bytes || bytes / 2 < CutBytes()) return {};
   const Duration takes = SharedTime(bytes, BytesPerS(*this));
@@ -109,6 +117,10 @@ std::uint64_t JobSize::Measure(std::uint64_t bytes, Timing timing,
   if (slower && !slow) return measured_bytes_per_s;
   const double weight = static_cast<double>(usual_bytes) * (slow ? 1 : kSlowerToRise);
   return Whole((weight + size) / ((weight / before) + seconds));
+}
+
+double LeastBytesPerS(std::uint64_t bytes, Duration interval) {
+  return kSharing * static_cast<double>(bytes) / ToSeconds(Allowance(interval));
 }
 
 }  // namespace neap::schedule

@@ -24,6 +24,8 @@ struct JobSize {
   [[nodiscard]] bool InDoubt(std::uint64_t bytes) const;
   // How long the cap may make a job take, on a worker that it shares. Zero with no cap.
   [[nodiscard]] Duration Takes(std::uint64_t bytes) const;
+  // The largest job that can be counted on to take no longer than that.
+  [[nodiscard]] std::uint64_t BytesWithin(Duration time) const;
   // How long before its deadline a slice must ask, if it has yet to be cut. Otherwise zero.
   [[nodiscard]] Duration HeadStart(std::uint64_t bytes) const;
   // What `measured_bytes_per_s` becomes after a job, in a database whose slices have `usual_bytes`.
@@ -37,5 +39,8 @@ struct JobSize {
   std::uint64_t worker_bytes_per_s = 0;    // Zero means no cap.
   std::uint64_t measured_bytes_per_s = 0;  // Of this database's jobs. Zero if none has told.
 };
+
+// The lowest cap under which a slice of this size is on time, if it asks at its deadline.
+[[nodiscard]] double LeastBytesPerS(std::uint64_t bytes, Duration interval);
 
 }  // namespace neap::schedule

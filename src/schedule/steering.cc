@@ -125,6 +125,10 @@ Duration Steering::Gap(const SliceState& slice, Instant time) const {
   return gap < 0s ? gap + time_.cycle() : gap;
 }
 
+Instant Steering::PhaseBefore(const SliceState& slice, Instant time) const {
+  return time_.Out(time_.In(time) - Gap(slice, time_.In(time)));
+}
+
 bool Steering::IsNew(const SliceState& slice, Instant now) const {
   return slice.drifts == 0 && now - slice.loaded < time_.interval();
 }

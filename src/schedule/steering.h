@@ -95,6 +95,8 @@ class Steering {
   [[nodiscard]] Instant Due(const SliceState& slice) const;
   // The point in the interval, in [0, 1), that the slice steers to.
   [[nodiscard]] double SlicePhase(const SliceState& slice) const;
+  // When that last comes round before `time`.
+  [[nodiscard]] Instant PhaseBefore(const SliceState& slice, Instant time) const;
   // Where steering alone puts the next rewrite: after `purged_through`, and by the deadline.
   [[nodiscard]] Instant Steered(const SliceState& slice) const;
   // Whether that passed in an outage, so that the slice has a turn in a catch-up.

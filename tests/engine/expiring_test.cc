@@ -82,5 +82,20 @@ TEST(ExpiringRuns, DoNotPutOffTheCuttingOfWhatOutlivesThem) {
   }
 }
 
+// The job takes 12 s, and would take 36 s on a crowded worker. Its inputs have 35 s left.
+TEST(ExpiringRuns, ThatOutliveTheDeadlineKeepNoJobFromAnIdlePool) {
+  constexpr std::uint64_t kCap = 100 * kKiB;
+  Rig rig({.memory = {.flush_bytes = 16 * kMiB}});
+  rig.shared().worker_bytes_per_s = kCap;
+  rig.StopPool();
+  const Stored& db = rig.Create({.interval = kN});
+  Load(rig, db, 1230, kN + 30s);
+  const Instant loaded = *PurgedThrough(db.manifest);
+  rig.world.RunFor(kN - 5s);
+  for (const std::size_t worker : {0, 1}) rig.StartWorker(worker, kCap);
+  rig.world.RunFor(5s + schedule::Allowance(kN));
+  EXPECT_GT(PurgedThrough(db.manifest), loaded);
+}
+
 }  // namespace
 }  // namespace neap::engine

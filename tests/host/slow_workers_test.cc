@@ -1,6 +1,5 @@
 // Workers that are slow by themselves, with no cap to tell the hosts so.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/host/cluster.h"
 
@@ -86,17 +85,48 @@ TEST_F(SlowWorkers, NorOfOneThatIsLoadedOnceItHasFoundItsPhase) {
   EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
 }
 
-TEST_F(SlowWorkers, Bug8_52IsOpenForALoadJustBeforeTheDeadline) {
+class ALoadBeforeTheDeadline : public SlowWorkers, public testing::WithParamInterface<Duration> {
+ protected:
+  void LoadInTheLastMoments() {
+    cluster_.world().RunFor(5 * kN);
+    AwaitRewrite();
+    const Instant deadline = *engine::PurgedThrough(Manifest()) + kN;
+    cluster_.world().RunFor(kN / 4);
+    ASSERT_EQ(cluster_.Do(0, {"DEL", "doomed"}), "1");
+    cluster_.world().RunFor(deadline - GetParam() - cluster_.world().WallTime());
+    Load();
+  }
+  // The slice must have been purged as far as it says, at every moment.
+  void ExpectItIsOnTime() {
+    const Instant loaded = cluster_.world().WallTime();
+    EXPECT_LT(WorstLateness(GetParam() + schedule::Allowance(kN) + 1s), schedule::Allowance(kN));
+    EXPECT_GT(engine::PurgedThrough(Manifest()), loaded - kN / 2);
+    for (std::size_t host = 0; host < 3; ++host) {
+      EXPECT_THAT(cluster_.machine(host).disk().Search("a-doomed-value"), testing::IsEmpty());
+    }
+    EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+  }
+};
+
+// The flush of the load folds so little into its own run.
+TEST_P(ALoadBeforeTheDeadline, MakesNoSmallSliceLate) {
   SetSpeed(kSlow);
   cluster_.Fill(0, 10, "kept");
-  cluster_.world().RunFor(5 * kN);
-  AwaitRewrite();
-  cluster_.world().RunFor(kN - 5s);
-  Load();
-  const Duration late = WorstLateness(kN / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
-  EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+  ASSERT_EQ(cluster_.Do(0, {"SET", "doomed", "a-doomed-value"}), "OK");
+  LoadInTheLastMoments();
+  ExpectItIsOnTime();
 }
+
+TEST_P(ALoadBeforeTheDeadline, NorALargerOne) {
+  SetSpeed(kSlow);
+  ASSERT_EQ(cluster_.Do(0, {"SET", "kept", std::string(kMiB, 'k')}), "OK");
+  ASSERT_EQ(cluster_.Do(0, {"SET", "doomed", "a-doomed-value"}), "OK");
+  LoadInTheLastMoments();
+  ExpectItIsOnTime();
+  EXPECT_EQ(cluster_.Do(0, {"STRLEN", "kept"}), std::to_string(kMiB));
+}
+
+INSTANTIATE_TEST_SUITE_P(By, ALoadBeforeTheDeadline, testing::Values(1s, 5s, 10s));
 
 TEST_F(SlowWorkers, AreRememberedByEachNewPrimary) {
   SetSpeed(kSlow);

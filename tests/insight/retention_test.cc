@@ -1,6 +1,5 @@
 // The pool that `status` advises, for a fleet that is one tenant whose keys soon expire.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "insight/pool.h"
 #include "tests/admin/rig.h"
@@ -40,10 +39,10 @@ class ShortRetention : public testing::Test {
       return Result<>();
     }));
   }
-  void TakeTheAdvice() {
-    const admin::Survey survey = world_.Run(admin::SurveyFleet(rig_.admin()));
-    CapThePool(static_cast<std::uint64_t>(AssessPool(survey).load.Steady()));
-  }
+  Load Advice() { return AssessPool(world_.Run(admin::SurveyFleet(rig_.admin()))).load; }
+  // It is less than `status` advises while the slices are large.
+  void CapAtTheLoad() { CapThePool(static_cast<std::uint64_t>(Advice().SteadyOnceCut())); }
+  void TakeTheAdvice() { CapThePool(static_cast<std::uint64_t>(Advice().Steady())); }
 
   // Returns the worst lateness.
   Duration Write(int intervals, double retention) { return Write(intervals * kN, retention); }
@@ -56,6 +55,8 @@ class ShortRetention : public testing::Test {
         const std::string key = fmt::format("{:03}:{:06}", series, tick_);
         EXPECT_EQ(rig_.Do(0, {"SET", key, std::string(kPointBytes, 'v'), "PX", life_ms}), "OK");
       }
+      if (delete_every_ > 0 && tick_ % delete_every_ == 0)
+        std::ignore = rig_.Do(0, {"DEL", fmt::format("{:03}:{:06}", tick_ % kSeries, tick_ - 20)});
       world_.RunFor(std::max<Duration>(next - world_.WallTime(), 1ms));
       if (const auto purged = engine::PurgedThrough(rig_.replica(0).store().history().manifest()))
         worst = std::max(worst, world_.WallTime() - *purged - kN);
@@ -66,11 +67,12 @@ class ShortRetention : public testing::Test {
   Rig rig_;
   sim::World& world_ = rig_.world();
   int tick_ = 0;
+  int delete_every_ = 0;  // In seconds: one recent point.
 };
 
 TEST_F(ShortRetention, TheAdvisedPoolIsOnTimeAndIsNotKeptBusyWithWhatHasExpired) {
   Write(2, 0.15);
-  TakeTheAdvice();
+  CapAtTheLoad();
   EXPECT_LT(Write(3, 0.15), schedule::Allowance(kN));
   const admin::Survey survey = world_.Run(admin::SurveyFleet(rig_.admin()));
   EXPECT_LT(AssessPool(survey).load.work.thrown_away, 0.05 * kWrittenBytesPerS);
@@ -88,13 +90,13 @@ TEST_F(ShortRetention, NoRewriteOutlastsItsInputsHoweverSlowThePoolIs) {
 TEST_F(ShortRetention, TheAdvisedPoolIsOnTimeThoughItCouldNotCutTheSlices) {
   CapThePool(kWrittenBytesPerS * 7 / 10);
   Write(2, 0.4);
-  TakeTheAdvice();
+  CapAtTheLoad();
   EXPECT_LT(Write(2, 0.4), schedule::Allowance(kN));
 }
 
 TEST_F(ShortRetention, AndWhenKeysLiveForMostOfAnInterval) {
   Write(2, 0.7);
-  TakeTheAdvice();
+  CapAtTheLoad();
   EXPECT_LT(Write(2, 0.7), schedule::Allowance(kN));
 }
 
@@ -106,15 +108,15 @@ class LongerRetention : public ShortRetention, public testing::WithParamInterfac
 // Their runs then leave just after the deadline, and a job that had no chance would keep them.
 TEST_P(LongerRetention, IsOnTimeToo) {
   Write(2, 0.85);
-  TakeTheAdvice();
+  CapAtTheLoad();
   EXPECT_LT(Write(2, 0.85), schedule::Allowance(kN));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Values(1, 2, 3, 4, 5, 7, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, LongerRetention, testing::Values(1, 2, 3, 4, 5, 7, 10, 19));
 
 TEST_F(ShortRetention, AndThroughAHandover) {
   Write(2, 0.7);
-  TakeTheAdvice();
+  CapAtTheLoad();
   rig_.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
   EXPECT_LT(Write(1, 0.7), schedule::Allowance(kN));
   EXPECT_EQ(rig_.Record().config.primary, "host-1");
@@ -137,11 +139,44 @@ TEST_F(ShortRetention, RunsThatExpireClaimNoPurgeOfWhatLaterOnesStillHold) {
   }
 }
 
-TEST_F(ShortRetention, Bug7_12IsOpenWhenKeysLiveForAnInterval) {
+TEST_F(ShortRetention, KeysThatLiveForAnIntervalNeedNoRewrite) {
   Write(2, 1);
-  TakeTheAdvice();
-  const Duration late = Write(2, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+  CapAtTheLoad();
+  EXPECT_LT(Write(2, 1), schedule::Allowance(kN));
+}
+
+struct Workload {
+  double retention = 0;
+  int delete_every = 0;
+  std::uint64_t seed = 1;
+};
+
+class AnyRetention : public ShortRetention, public testing::WithParamInterface<Workload> {
+ protected:
+  AnyRetention() : ShortRetention(GetParam().seed) {}
+};
+
+TEST_P(AnyRetention, IsOnTimeOnThePoolThatIsAdvisedFromOneIntervalToTheNext) {
+  const double retention = GetParam().retention;
+  delete_every_ = GetParam().delete_every;
+  Write(3, retention);
+  for (int interval = 0; interval < 3; ++interval) {
+    TakeTheAdvice();
+    EXPECT_LT(Write(1, retention), schedule::Allowance(kN)) << interval;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Workloads, AnyRetention,
+                         testing::Values(Workload{0.95, 7}, Workload{1.02, 0, 3}, Workload{1.2}));
+
+TEST_F(ShortRetention, TheAdviceComesDownToTheLoadAsRewritesCutTheSlices) {
+  Write(3, 2);
+  EXPECT_GT(Advice().Steady(), 4 * Advice().SteadyOnceCut());
+  for (int interval = 0; interval < 5; ++interval) {
+    TakeTheAdvice();
+    EXPECT_LT(Write(1, 2), schedule::Allowance(kN)) << interval;
+  }
+  EXPECT_LT(Advice().Steady(), 1.25 * Advice().SteadyOnceCut());
 }
 
 }  // namespace

@@ -23,8 +23,15 @@ std::string SizesClause(const insight::PoolHealth& pool) {
     const std::string speed = FormatSize(bytes_per_s) + "/s";
     return workers ? fmt::format("{} ({})", Count(*workers, "worker"), speed) : speed;
   };
-  return fmt::format("{} to run steadily, {} to catch up after an outage", size(pool.load.Steady()),
-                     size(pool.load.CatchUp()));
+  const insight::Load& load = pool.load;
+  std::string clause = fmt::format("{} to run steadily, {} to catch up after an outage",
+                                   size(load.SteadyOnceCut()), size(load.CatchUpOnceCut()));
+  if (load.least_speed >
+      std::min(load.SteadyOnceCut(), pool.job_speed.value_or(load.least_speed))) {
+    clause += fmt::format("; until the largest slices are cut, each worker needs {}/s",
+                          FormatSize(load.least_speed));
+  }
+  return clause;
 }
 
 Json WorkJson(const pool::Work& work) {
