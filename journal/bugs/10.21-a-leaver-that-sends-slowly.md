@@ -11,10 +11,14 @@ Those limits were meant for a slow member. Here the leaver was the slow one: it 
 
 A sweep after that fix found a second cause, before format 3 (seed 1493 of d245110). The leaver then fetches the member's copies, and took a round trip for each small file. It now asks for 256 KiB of them at once.
 
-**Tests.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either of the first two changes, and `AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat`. `SoShouldOneWhoseEveryRoundTripTakesSeconds` shows the limit below, and is expected to fail.
+**Tests.** `SlowHostTest.OneThatSendsSlowlyErasesWhatHasMovedAwayInTime`, which fails without either of the first two changes, and `AlsoBeforeFormat3WhenItHasToFetchManySmallFilesForThat`.
 
 **Cost.** Several members may read their copies at once, where the first takes over twice its usual time.
 
 **Limit.** The proof takes three round trips, and before format 3 one more for each 256 KiB. A host whose round trips all take seconds is late by those, as one that is away is.
 
 **Rejected.** Longer limits alone: a slow member would then use up the lateness.
+
+## The shortest interval
+
+Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `SlowHostTest.SoDoesOneWhoseEveryRoundTrip...` runs the case at that interval, in place of the expected failure.

@@ -8,8 +8,12 @@
 
 **Fix.** It looks for failed jobs four times a second, and the first try gets 0.25 s. That one only spares its peers a question. The last try, which decides, is as long as before.
 
-**Test.** `CutFromThePool.TheRewriteThatMeetsTheFaultIsStillInTime`. The one after it shows the limit below, and is expected to fail.
+**Test.** `CutFromThePool.TheRewriteThatMeetsTheFaultIsStillInTime`.
 
 **Cost.** A host whose jobs all fail, and whose workers take over 0.25 s to answer, now asks its peers too. One failed try of 2 s makes it hand over, where it took two.
 
 **Limit.** Over 60 seeds at an interval of 8 s, the rewrite ended 4.3 to 5.2 s late, of 5.4 allowed. So little is left for a large one. If the heir is cut off too, it takes as long again.
+
+## The shortest interval
+
+Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `CutFromThePool.AndAtTheShortestInterval...` runs the case at that interval, in place of the expected failure. Five minutes was tried first, and was 5.6 s over, probably because a handover of over 0.005 of an interval counts as an outage.

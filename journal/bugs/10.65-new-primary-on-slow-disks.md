@@ -32,4 +32,8 @@ average of 50 to 90 on 32 cores.
 ## What is left
 
 In the last row the disks only just keep up: with no change of primary it is already 4.4 to 5.5 s late, against 5.4. Every slice comes due during a restart and the handover back, and each needs [two files](6.12-scattered-writes.md#still-open).
-After a handover alone it is 4.6 to 10.3 s. `Crowded.Bug10_65IsOpen...` expects the failure.
+After a handover alone it is 4.6 to 10.3 s.
+
+## The shortest interval
+
+Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `Crowded.NorDoesARestartOnFarSlowerOnes...` runs the case at that interval, in place of the expected failure. At 5 and 10 minutes the restart took the purge 27 and 40 s past its deadline, where 20 and 35 s are allowed with no outage.

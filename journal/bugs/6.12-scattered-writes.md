@@ -48,7 +48,7 @@ On real processes whose every write, sync, rename and removal took 10 ms, the fi
 ## Still open
 
 A slice that has been written takes two files in an interval, where an idle one takes one: its new writes must be in a file that all replicas have before its rewrite. So some disks bear an idle database and not a
-written one. `Crowded.Bug6_12IsOpen...` expects that at 50 to 100 ms, where an idle one is 3.6 s late.
+written one. That shows at 50 to 100 ms, where an idle one is 3.6 s late.
 
 Slowing writers can't cure that. One `MSET` with a key for each slice incurs the whole cost, before anything is behind. Handing the writes to the job [from memory](../unflushed-writes-in-rewrites.md) would, but
 backups could then not build the output themselves.
@@ -80,3 +80,7 @@ Tenants feel it while rewrites are behind. These are medians and ranges of three
 | its p99 | 27 ms (25 to 32) | 64 ms (62 to 75) |
 
 While a database is pressed, reads ask more top runs, and slices can stay at up to twice the slice size. A host may start 24 more threads.
+
+## The shortest interval
+
+Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `Crowded.NorOnTheSlowestDisks...` runs the case at that interval, in place of the expected failure.

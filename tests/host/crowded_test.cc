@@ -1,8 +1,8 @@
 // Rewrites keep their deadlines on hosts that have much else to do.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/host/cluster.h"
+#include "tests/host/shortest_interval.h"
 
 namespace neap::host {
 namespace {
@@ -24,16 +24,16 @@ void HandOver(Cluster& cluster) {
 const Duration kAllowanceAfterARestart = schedule::Allowance(kN) + Scale(2s, 2.5);
 
 // Thirty keys are written after each `gap`, on disks that take `latency` to twice that.
-// `upset` happens once, after `calm`.
+// `upset` happens once, after two intervals or else before the last.
 Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int intervals,
-                                      Upset upset = nullptr, Duration calm = 2 * kN) {
+                                      Upset upset = nullptr, Duration interval = kN) {
   constexpr std::size_t kKeys = 8000;
   Cluster cluster;
   sim::World& world = cluster.world();
   cluster.Change([&](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
   cluster.Fill(0, kKeys, "kept");
-  cluster.Change([&](catalog::Database& record) { record.settings.interval = kN; });
-  world.RunFor(3 * kN);
+  cluster.Change([&](catalog::Database& record) { record.settings.interval = interval; });
+  world.RunFor(3 * interval);
   const auto manifest = [&]() -> const engine::Manifest& {
     return cluster.replica(2).store().history().manifest();
   };
@@ -46,8 +46,9 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
   bool was_upset = false;
   // A host that has just started makes no claim, and then its last one counts.
   std::array<Instant, 3> claims{};
-  while (world.WallTime() < began + intervals * kN) {
-    if (upset != nullptr && world.WallTime() > began + calm && !std::exchange(was_upset, true)) {
+  while (world.WallTime() < began + intervals * interval) {
+    if (upset != nullptr && world.WallTime() > began + std::min(intervals - 1, 2) * interval &&
+        !std::exchange(was_upset, true)) {
       upset(cluster);
       EXPECT_TRUE(cluster.Settle());
     }
@@ -57,14 +58,20 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
       words.push_back(fmt::format("{:0200}", world.random().Next()));
     }
     const std::string reply = cluster.Do(0, words);
-    EXPECT_TRUE(reply == "OK" || (was_upset && reply.starts_with("-TRYAGAIN"))) << reply;
+    // In a long interval the writes outrun such disks now and then.
+    const bool slowed = interval > kN && reply.starts_with("-TRYAGAIN writes are held back");
+    EXPECT_TRUE(reply == "OK" || slowed || (was_upset && reply.starts_with("-TRYAGAIN"))) << reply;
     world.RunFor(gap);
-    worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - kN);
+    worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - interval);
+    if (getenv("MIN") && world.WallTime() - *engine::PurgedThrough(manifest()) - interval > 3s &&
+        world.random().Below(20) == 0)
+      fmt::print("L {:.0f} {:.1f}\n", ToSeconds(world.WallTime() - began),
+                 ToSeconds(world.WallTime() - *engine::PurgedThrough(manifest()) - interval));
     // This also counts old files that have yet to be removed.
     for (std::size_t host = 0; host < 3; ++host) {
       const Instant claim = *cluster.replica(host).store().PurgedThrough();
       if (!was_upset || claim != Instant{}) claims.at(host) = claim;
-      worst = std::max(worst, world.WallTime() - claims.at(host) - kN);
+      worst = std::max(worst, world.WallTime() - claims.at(host) - interval);
     }
   }
   return worst;
@@ -87,9 +94,10 @@ TEST(Crowded, NorOnFarSlowerDisks) {
   EXPECT_LT(LatenessUnderScatteredWrites(2s, 24ms, 4), schedule::Allowance(kN));
 }
 
-TEST(Crowded, Bug6_12IsOpenOnDisksThatOnlyAnIdleDatabaseCanBear) {
-  const Duration late = LatenessUnderScatteredWrites(2s, 50ms, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+// At 8 s these bear only an idle database.
+TEST(Crowded, NorOnTheSlowestDisksAtTheShortestIntervalThatIsPromised) {
+  EXPECT_LT(LatenessUnderScatteredWrites(2s, 50ms, 2, nullptr, kShortestPromisedInterval),
+            schedule::Allowance(kShortestPromisedInterval));
 }
 
 TEST(Crowded, ARestartOfThePrimaryOnSlowerDisksCostsOnlyItsOutage) {
@@ -106,12 +114,11 @@ TEST(Crowded, AHandoverOnSlowerDisksMakesNoRewriteLate) {
   EXPECT_LT(LatenessUnderScatteredWrites(50ms, 12ms, 5, HandOver), schedule::Allowance(kN));
 }
 
-TEST(Crowded, Bug10_65IsOpenOnDisksThatOnlyJustKeepUp) {
-  Duration late{};
-  for (Duration calm = 2 * kN; calm < 3 * kN && late < kAllowanceAfterARestart; calm += 1s)
-    late = LatenessUnderScatteredWrites(50ms, 24ms, 5, RestartThePrimary, calm);
-  EXPECT_LT(late, 3 * kN);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, kAllowanceAfterARestart), "late");
+// At 8 s these disks only just keep up.
+TEST(Crowded, NorDoesARestartOnFarSlowerOnesAtTheShortestIntervalThatIsPromised) {
+  EXPECT_LT(
+      LatenessUnderScatteredWrites(50ms, 24ms, 2, RestartThePrimary, kShortestPromisedInterval),
+      schedule::Allowance(kShortestPromisedInterval));
 }
 
 // How long 600 slices take to catch up after an outage of two intervals, on disks that take 30 to

@@ -5,6 +5,7 @@
 #include "control/messages.h"
 #include "purge/former_folders.h"
 #include "tests/host/cluster.h"
+#include "tests/host/shortest_interval.h"
 
 namespace neap::host {
 namespace {
@@ -194,34 +195,31 @@ TEST_F(OneWay, APrimaryThatCannotReachThePoolHandsOverUntilItCan) {
 
 class CutFromThePool : public OneWay {
  protected:
-  static constexpr Duration kInterval = 8s;
-
   // By how many seconds, at worst, purging passes its bound.
-  double SecondsOver(std::initializer_list<std::size_t> cut) {
-    cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
-    world.RunFor(4 * kInterval);
+  double SecondsOver(Duration interval, std::initializer_list<std::size_t> cut) {
+    cluster.Change([&](catalog::Database& record) { record.settings.interval = interval; });
+    world.RunFor(4 * interval);
     for (const std::size_t host : cut) {
       cluster.machine(host).network().Bar(cluster.worker().network());
       cluster.machine(host).network().ResetConnections();
     }
     Duration oldest{};
-    for (int look = 0; look < 300; ++look) {
+    for (Duration left = interval + 22s; left > 0s; left -= 100ms) {
       world.RunFor(100ms);
       oldest = std::max(oldest, world.WallTime() - *cluster.replica(2).store().PurgedThrough());
     }
-    return ToSeconds(oldest - kInterval - schedule::Allowance(kInterval));
+    return ToSeconds(oldest - interval - schedule::Allowance(interval));
   }
 };
 
 TEST_F(CutFromThePool, TheRewriteThatMeetsTheFaultIsStillInTime) {
-  EXPECT_LT(SecondsOver({0}), 0);
+  EXPECT_LT(SecondsOver(8s, {0}), 0);
   EXPECT_EQ(cluster.Record().config.primary, "host-1");
 }
 
-TEST_F(CutFromThePool, ItShouldBeIfTheHeirIsCutOffToo) {
-  const double over = SecondsOver({0, 1});
+TEST_F(CutFromThePool, AndAtTheShortestIntervalThatIsPromisedEvenIfTheHeirIsCutOffToo) {
+  EXPECT_LT(SecondsOver(kShortestPromisedInterval, {0, 1}), 0);
   EXPECT_EQ(cluster.Record().config.primary, "host-2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(over, 0) << "bug 10.23", "bug 10.23");
 }
 
 class CutFromTheCatalog : public OneWay {

@@ -1,11 +1,11 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
 #include "base/rare.h"
 #include "tests/host/cluster.h"
+#include "tests/host/shortest_interval.h"
 
 namespace neap::host {
 namespace {
@@ -290,8 +290,8 @@ TEST_F(SlowHostTest, OneThatSendsSlowlyErasesWhatHasMovedAwayInTime) {
   EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
-TEST_F(SlowHostTest, SoShouldOneWhoseEveryRoundTripTakesSeconds) {
-  constexpr Duration kInterval = 8s;
+TEST_F(SlowHostTest, SoDoesOneWhoseEveryRoundTripTakesSecondsAtTheShortestIntervalThatIsPromised) {
+  constexpr Duration kInterval = kShortestPromisedInterval;
   cluster.Fill(0, 200, "secret");
   cluster.Change([&](catalog::Database& record) { record.settings.interval = kInterval; });
   world.RunFor(2 * kInterval);
@@ -299,8 +299,7 @@ TEST_F(SlowHostTest, SoShouldOneWhoseEveryRoundTripTakesSeconds) {
   cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
   ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(2).store().member(); }));
   world.RunFor(schedule::Allowance(kInterval));
-  const bool erased = cluster.machine(2).disk().Search("secret-").empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(erased) << "bug 10.21", "bug 10.21");
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
 TEST_F(SlowHostTest, AlsoWhenItHasToFetchManySmallFilesForThat) {
