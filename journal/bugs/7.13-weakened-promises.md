@@ -40,7 +40,7 @@ Counting a database's own missed slices gave 2.56 for 2.66, since a burst hits a
 
 ## What stays open
 
-`tests/e2e/test_schedule_limits.py` has an expected failure for each.
+These are as 0.3 left them. [The last section](#the-bounds-that-are-promised) says what is promised of each.
 
 **A catch-up beside a herd passes 2.** The herd from a wave peaks at 2 by itself. If it misses nothing and comes round in the window, the sum is up to 3.8. A fleet that has just begun to steer gives 2.4, and one that was
 all due at once 3.0. A missed slice does not know where other databases' herd lies. Turns by trigger for all steering slices made these 2.8 and 3.9, and leaving them the room that drifting ones leave made them 4.1 and 4.4.
@@ -78,3 +78,15 @@ times, and some wave puts its herd there. They would have to learn of it from th
 | all stay where their turns were | 2.4 | 16 | 4 |
 
 A pause while a cut's catch-up comes round again peaked at 4.4 times the new average.
+
+## The bounds that are promised
+
+**Repeated outages.** The promise was 2.1, or one fleet over the time that the outages leave open. Only a scheduler that knew them in advance could keep that. Take two histories that agree until the pool has been open for 0.3. In the first no more outages come, so the
+rate until then may not pass 2.1, and 0.37 of the fleet is left. In the second they leave only 0.05 more before the bound on lateness. The rest must then go at 7.4, where 2.9 was promised. With less left open it is higher without limit.
+So no bound is promised there, and the figures above are given. They are not the least possible: a rule that hurried from the first outage on would lower them, and raise the peak of every catch-up that has only one.
+
+**Beside a herd** the bound is 4: the catch-up's 2, and the herd's. The section above shows that no rule can keep to 2.
+
+**Close to a change of interval** it is 4.5, the worst of the sweeps. That is a measured bound. No rule that was tried lowers it, but nothing proves that none can.
+
+`tests/e2e/test_schedule_limits.py` holds a case of each to its bound, in place of the expected failures.

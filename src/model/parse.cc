@@ -274,7 +274,8 @@ class Parser {
   }
 
   void ReadWaves(Fields& fields, double at) {
-    const double tenants = fields.Number("tenants", kShare);
+    const bool by_data = fields.Has("data");
+    const double hit = fields.Number(by_data ? "data" : "tenants", kShare);
     const double share = fields.Number("share", kShare);
     const double room = kMostBursts - static_cast<double>(scenario_.events.size());
     const std::uint32_t times = fields.Count(
@@ -286,7 +287,7 @@ class Parser {
     const Random first = random_;
     for (std::uint32_t wave = 0; wave < times; ++wave) {
       if (same_tenants) random_ = first;
-      AddWave(scenario_, at + wave * every, tenants, share, random_);
+      (by_data ? AddWaveOnData : AddWave)(scenario_, at + wave * every, hit, share, random_);
     }
   }
 

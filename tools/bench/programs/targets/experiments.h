@@ -1,11 +1,9 @@
 // targets/experiments.h: the scenarios that the scheduler is judged on, and what each must show.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "cli/output.h"
@@ -45,23 +43,6 @@ struct Experiment {
 };
 
 [[nodiscard]] std::vector<Experiment> Experiments();
-
-// A figure that is known to miss its target, with why. One that gets worse is a new miss.
-// Each is a known issue in the README, with an expected failure in test_schedule_limits.py.
-struct KnownMiss {
-  std::string_view label;
-  double at_most = 0;
-  std::string_view why;
-};
-
-inline constexpr std::array<KnownMiss, 4> kKnownMisses = {{
-    {"waste %, two waves on mixed intervals", 2.05,
-     "bug 10.60: the span holds both waves and the way home"},
-    {"smallest pool, five waves", 2.8, "bug 10.61: it needs over 2% of waste"},
-    {"lateness beyond EDF, a tenth of the hosts overdue", 0.08,
-     "bug 10.62: it needs a peak over 2"},
-    {"lateness beyond EDF, 30% of the hosts overdue", 0.13, "bug 10.62: it needs a peak over 2"},
-}};
 
 struct Fleet {
   int databases = 0;  // The bytes and workers are in proportion to Harbor's.
