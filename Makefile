@@ -61,7 +61,7 @@ promises: neap
 
 bench: configure
 	@$(NEED) test
-	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load later
+	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load later detour
 	$(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
 
 lint: style tidy

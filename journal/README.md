@@ -42,6 +42,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Replication](replication.md) | Commit on every in-sync replica, with etcd as the only consensus | Two of three replicas are enough after a power loss |
 | [Restarting a host](restart.md) | Which waits a restarted primary can skip | It no longer waits out a lease that nobody holds |
 | [Short leases](short-leases.md) | Leases of 200 ms, and a reset starts the election but ends no lease | A killed host pauses writes for 0.45 s, from 1.16 |
+| [Confirming reads](confirmed-reads.md) | Each reply waits for a heartbeat that was sent after its request came | A paused machine serves no old value, whatever its clocks did |
 | [Several disks](folders.md) | A log for each folder, and a missing one is away until it is given up | A disk that fails takes only its own replicas |
 | [Failing hosts](failing-hosts.md) | A host judges its own disk and speed, and steps aside | Write p99 returns to its usual value beside a host that runs a tenth of the time |
 | [Placement](placement.md) | One cost for both count and bytes, and few peers for each host | Even hosts on a fleet of very uneven tenants |

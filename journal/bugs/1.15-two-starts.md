@@ -10,7 +10,7 @@ start only. An only replica needs no lease at all.
 
 A start that could lead an only replica waits for [proof](../../docs/replication.md#two-starts-of-one-host) that the last one on its folder has ended
 (`catalog/tenures.h`). The catalog keeps that start for each folder, so a start on an empty folder in between hides nothing. The label keeps the
-folder's place, for when the catalog is lost. A host that wakes from a gap of a second asks etcd before an only replica answers (`replication/vigil.h`).
+folder's place, for when the catalog is lost. A host that wakes from a gap of a second asks etcd before an only replica answers (`Vigil`, since retired).
 
 **Tests.** `tests/host/twin_lease_test.cc` and `tests/e2e/test_twins.py`.
 
@@ -25,7 +25,7 @@ freeze, only replicas wait for one read of etcd, or for up to 2.5 s if it is dow
 - An only replica was told by `wanted`. An original that is cut off never hears that this has grown.
 - Asking etcd after a gap can't be the whole fix. An original that is cut off has no gap, and one that wakes while etcd is down must serve.
 
-**What remains, and why it can't be fixed.** Take a clone of the whole machine, and an original that reaches its clients but neither etcd nor the clone.
+**What remained in 0.3.** Take a clone of the whole machine, and an original that reaches its clients but neither etcd nor the clone.
 
 1. To the original, this run is the same as one in which etcd is down and there is no clone. It must serve in that one, so it serves in this.
 2. To the clone, this run is the same as one in which the machine lost power and came back: the same disks, the same identity, a new kernel, and no
@@ -34,4 +34,23 @@ freeze, only replicas wait for one read of etcd, or for up to 2.5 s if it is dow
 With one replica there is no third party on the path of a request. So one of three promises has to give: service without etcd, recovery from a power
 cut without an operator, or this. The same holds for the original folder, restarted beside a cut-off copy, once the catalog has forgotten that copy.
 An operator who wrongly gives `--stopped-at` is caught only if the original was frozen for a second, or once it hears from etcd.
-With more replicas it matters only if every backup has restarted within the last 0.9 s as well. `test_twins.py` has the clone as an expected failure.
+With more replicas it matters only if every backup has restarted within the last 0.9 s as well.
+
+## Giving up service without etcd
+
+Of those three, 0.4 gives up the first. An only replica now has etcd [confirm its requests](../confirmed-reads.md), as others have their backups do
+(`replication/catalog_confirmer.h`). A clone notes its start in etcd before it serves, so from then on the original confirms nothing.
+
+| option | why not, or why |
+| --- | --- |
+| a lease in etcd, which a start after another boot waits out | It was the plan. But cloning a running machine often pauses it, and if its clocks stand still it wakes believing in its lease. That is bug 12.1 again. It stays as what `reads_by_lease` does. |
+| **a read of etcd after each request came, shared by all that wait** | It needs no clock, and a restart waits for nothing. It [costs](../confirmed-reads.md#what-it-costs) each request that read. |
+
+A fleet of only replicas could swamp etcd, and so hurt databases that have three. So a host's reads are 0.1 ms apart for each node. With 1,500 nodes an only replica's
+request thus waits up to 150 ms, unless it is by lease.
+
+With `reads_by_lease` every start waits 0.9 s before it leads an only replica. Waiting only after another boot fails if the clone is restarted within the lease.
+A clone has its original's settings, so it knows whether to wait.
+
+`Vigil`, which asked etcd after a gap in the host's ticks, is retired: a clock that stands still shows no gap. The wait for proof (`catalog/tenures.h`) stays.
+It no longer keeps two from serving, but it keeps a copy that is started by mistake from losing what the original has taken since. And an original of 0.3 confirms nothing.

@@ -1,9 +1,8 @@
 // catalog/tenures.h: the start that last ran on each of a host's folders, and proof of its end.
 //
-// An only replica needs no lease, and serves on while the catalog is out of reach, so no later
-// start can stop it. That one must know that it has stopped. The network can't tell: a firewall
-// refuses calls for a process that is alive, and a name or an address may have passed to another
-// machine.
+// A start on a copy of an only replica lacks whatever the original has taken since. So it must know
+// that the original has stopped. The network can't tell: a firewall refuses calls for a process
+// that is alive, and a name or an address may have passed to another machine.
 #pragma once
 
 #include <cstdint>

@@ -6,6 +6,7 @@
 // reckoning is the wrong one, and the other is believed.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <span>
 
@@ -20,8 +21,13 @@ class Estimate {
 
   // The true time lies between the two that it returns. The first may fall, if two clocks do.
   Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
-  // The machine has been paused with its clocks, so more time has passed than it has counted.
-  void OnStoodStill() { latest_.reset(); }
+  // The machine has been paused with its clocks, so more time has passed than it has counted. Each
+  // time that this is found has a higher `number`.
+  void OnStoodStill(std::uint64_t number) {
+    if (number <= standstill_) return;
+    standstill_ = number;
+    latest_.reset();
+  }
 
  private:
   [[nodiscard]] bool Behind(const Reading& clock) const;
@@ -31,6 +37,7 @@ class Estimate {
   Instant earliest_;
   std::optional<Instant> latest_;
   Uptime reckoned_;
+  std::uint64_t standstill_ = 0;
 };
 
 }  // namespace neap::clock

@@ -51,7 +51,7 @@ Task<Result<>> Enlistment::Begin(catalog::Successor self, Holdings holdings) {
     if (!earlier) continue;
     if (earlier->empty()) earlier->push_back({{.peer = self_.peer}, {}, holdings.labelled});
     ClearIfVacated(earlier->back());
-    // Other replicas stop an earlier start from serving, by granting it no lease.
+    // Other replicas have whatever an earlier start has acknowledged.
     bool contested = false;
     if (const catalog::Tenures rivals = self.Rivals(*earlier); !rivals.empty()) {
       const auto alone = co_await ListOnlyReplicas(holdings);

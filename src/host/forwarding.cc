@@ -16,6 +16,8 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
+  if (!unlogged_ || unlogged_->refused()) lapsed_ = true;
+  unlogged_.reset();
   if (!lapsed_) return {};
   Rare<"host: a forwarded write came too late">();
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");

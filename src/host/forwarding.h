@@ -4,26 +4,28 @@
 // It is a lease in reverse. The forwarder echoes the time at which the primary sent its last Pong,
 // with the write and in each Ping. The primary logs the write only within the write's window of
 // such a time. The forwarder gives up no sooner than AtMost(window) after that Pong reached it.
+//
+// That keeps a write from coming late by the clock. A primary whose clock stood still is kept from
+// logging it after a later request by host/call_backs.h.
 #pragma once
 
 #include "engine/engine.h"
-#include "replication/links.h"
-#include "replication/sessions.h"
+#include "host/call_backs.h"
+#include "replication/replicas.h"
 
 namespace neap::host {
-
-// From a primary to a forwarder, over the channel that a batch came by.
-struct StillWaiting {
-  static constexpr rpc::Type kType = 71;
-  using Reply = rpc::Done;
-};
 
 // On the primary.
 class ForwardFence final : public engine::Fence {
  public:
-  ForwardFence(io::Runtime& runtime, const replication::Sessions& sessions, rpc::Channel& channel,
-               Uptime heard, Duration window)
-      : runtime_(runtime), sessions_(sessions), channel_(channel), heard_(heard), window_(window) {}
+  ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
+               rpc::Channel& channel, Uptime heard, Duration window)
+      : runtime_(replicas.context().runtime),
+        sessions_(replicas.sessions()),
+        channel_(channel),
+        heard_(heard),
+        window_(window),
+        unlogged_(std::in_place, call_backs, db, channel, window) {}
 
   [[nodiscard]] Result<> Pass() override;
   // Whether it has refused the write. The forwarder may then send it again.
@@ -37,6 +39,7 @@ class ForwardFence final : public engine::Fence {
   rpc::Channel& channel_;
   Uptime heard_;
   Duration window_;
+  std::optional<CallBacks::Unlogged> unlogged_;
   bool lapsed_ = false;
 };
 

@@ -104,13 +104,15 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
            },
            // Where the kernel does not name its boot, each start counts as another.
            options_.process.kernel != 0 ? options_.process.kernel
-                                        : Checksum(Encode(runtime.Now()) + options_.self.name)},
+                                        : Checksum(Encode(runtime.Now()) + options_.self.name),
+
+           options_.reads_by_lease},
           volumes_.storages(),
           {.log_bytes = std::min(kLogPerMemory * MemoryForEach(options_, folders.size()),
                                  log::Log::Options{}.max_bytes),
            .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       office_(replicas_),
-      router_(replicas_, shares_),
+      router_(replicas_, shares_, call_backs_),
       peers_(runtime, handlers_),
       tenants_(runtime, router_, shares_,
                {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants,

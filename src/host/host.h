@@ -34,7 +34,12 @@ struct Options {
   std::function<io::CredentialsReport()> credentials;
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
-  bool restless = false;           // See redis::Server::Options.
+  bool restless = false;  // See redis::Server::Options.
+  // Answers reads while a lease holds, without asking the backups, or the catalog for an only
+  // replica. That saves each read a round trip. It is off since a machine whose clocks stood still
+  // in a pause then serves old values. Turn it on where hosts are far apart and that can't happen.
+  // See journal/confirmed-reads.md.
+  bool reads_by_lease = false;
   std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
   // These tell whether an earlier start has ended: see catalog::Successor.
   std::string stopped_at;
@@ -95,8 +100,9 @@ class Host {
   Volumes volumes_;
   RewriteLog rewrites_;
   rpc::Handlers handlers_;
-  // Forwarded batches hold on to it, and their channels last as long as `replicas_`.
+  // Forwarded batches hold on to these two, and their channels last as long as `replicas_`.
   tenancy::Shares shares_;
+  CallBacks call_backs_{runtime_};
   replication::Replicas replicas_;
   RollCall roll_call_{volumes_, replicas_, directory_};
   Probation probation_{replicas_};

@@ -108,14 +108,15 @@ void Router::Serve(rpc::Handlers& handlers) {
 }
 
 Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward forward) {
-  std::optional<ForwardFence> fence;
-  if (forward.heard) {
-    fence.emplace(context_.runtime, replicas_.sessions(), channel, *forward.heard,
-                  forward.window.value_or(replication::kLease));
-  } else if (forward.batch.writes) {
+  if (forward.batch.writes && !forward.heard) {
     co_return Fail(ErrorKind::kUnavailable, "a forwarded write came with no time to fence it by");
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
+  std::optional<ForwardFence> fence;
+  if (forward.batch.writes && forward.heard) {
+    fence.emplace(replicas_, call_backs_, forward.id, channel, *forward.heard,
+                  forward.window.value_or(replication::kLease));
+  }
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
   const auto share = shares_.Of(replicas_.Find(forward.id)->record().name, forward.id);
   const std::size_t size = forward.batch.commands.size();
@@ -185,17 +186,26 @@ Task<Result<redis::Whereabouts>> Router::Locate(std::string database, DbId id) {
   co_return whereabouts;
 }
 
-bool Router::Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
-                    std::string& out) const {
+std::optional<redis::Glanced> Router::Glance(DbId db, const redis::Batch& batch,
+                                             engine::GlanceDepth depth, std::string& out) const {
   replication::Replica* const replica = replicas_.Find(db);
-  if (replica == nullptr || replica->primary() == nullptr) return false;
+  if (replica == nullptr || replica->primary() == nullptr) return std::nullopt;
   const catalog::Database& record = replica->record();
   // Rations can be spent only on the loop.
-  if (record.dropped || record.settings.max_operations_per_s > 0) return false;
-  if (logins_.Revoked(batch.login, record)) return false;
-  return replica->primary()->Glance(depth, [&](engine::Transaction& transaction) {
+  if (record.dropped || record.settings.max_operations_per_s > 0) return std::nullopt;
+  if (logins_.Revoked(batch.login, record) || call_backs_.Needed(db)) return std::nullopt;
+  replication::Primary& primary = *replica->primary();
+  const auto body = [&](engine::Transaction& transaction) {
     return redis::Execute(batch, transaction, out);
-  });
+  };
+  if (!primary.Glance(depth, body)) return std::nullopt;
+  return redis::Glanced{primary.confirmations().Mark()};
+}
+
+void Router::Confirm(DbId db, std::uint64_t mark, std::function<void(bool)> told) {
+  replication::Primary* const primary = replicas_.PrimaryOf(db);
+  if (primary == nullptr) return told(false);
+  primary->confirmations().Ask(mark, std::move(told));
 }
 
 void Router::OnGlanced(DbId db) {
@@ -314,6 +324,7 @@ Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& 
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
                                       tenancy::Tab& tab, engine::Fence* fence) {
+  if (call_backs_.Needed(id)) co_await call_backs_.Await(id);
   // A primary with no backups may have heard no other clock.
   if (const auto* own = replicas_.Find(id);
       own != nullptr && Logins::Overlaps(batch.login, own->record())) {
@@ -476,6 +487,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
     }
     // Otherwise the primary itself said so, and is done with it.
     if (channel->closed() || runtime.Now() - sent >= kForwardLimit) {
+      channel->WindDown({ErrorKind::kUnknown, "a write was given up"});
       const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }

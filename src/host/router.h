@@ -7,6 +7,7 @@
 #include <string>
 
 #include "catalog/password.h"
+#include "host/call_backs.h"
 #include "host/client_lists.h"
 #include "host/locator.h"
 #include "host/logins.h"
@@ -20,12 +21,13 @@ namespace neap::host {
 
 class Router final : public redis::Backend {
  public:
-  Router(replication::Replicas& replicas, tenancy::Shares& shares)
+  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs)
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
         passwords_(context_.runtime),
-        shares_(shares) {}
+        shares_(shares),
+        call_backs_(call_backs) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
@@ -36,8 +38,10 @@ class Router final : public redis::Backend {
   Task<Result<std::string>> ListClientsElsewhere(DbId id) override {
     return host::ListClientsElsewhere(context_, id);
   }
-  [[nodiscard]] bool Glance(DbId db, const redis::Batch& batch, engine::GlanceDepth depth,
-                            std::string& out) const override;
+  [[nodiscard]] std::optional<redis::Glanced> Glance(DbId db, const redis::Batch& batch,
+                                                     engine::GlanceDepth depth,
+                                                     std::string& out) const override;
+  void Confirm(DbId db, std::uint64_t mark, std::function<void(bool)> told) override;
   void OnGlanced(DbId db) override;
 
  private:
@@ -96,6 +100,7 @@ class Router final : public redis::Backend {
   Logins logins_{replicas_, locator_};
   catalog::PasswordChecker passwords_;
   tenancy::Shares& shares_;
+  CallBacks& call_backs_;
   tenancy::Rations rations_;
   redis::script::Sandboxes sandboxes_;
 };

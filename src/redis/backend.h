@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -105,6 +106,11 @@ struct Whereabouts {
   std::vector<Address> backups;
 };
 
+struct Glanced {
+  // What Confirm must be given. Absent if the result is safe to tell already.
+  std::optional<std::uint64_t> mark;
+};
+
 class Backend {
  public:
   // kInvalid if there is no such database or the password is wrong; they look alike.
@@ -115,10 +121,14 @@ class Backend {
   // What Server::ListClients gives on all other hosts. It fails rather than leave one out.
   virtual Task<Result<std::string>> ListClientsElsewhere(DbId id) = 0;
 
-  // As Tenant::Run, for a batch that only reads, during an annex's visit. Returns false if it can't
-  // be answered here and at once, and `out` is then of no use.
-  [[nodiscard]] virtual bool Glance(DbId db, const Batch& batch, engine::GlanceDepth depth,
-                                    std::string& out) const = 0;
+  // As Tenant::Run, for a batch that only reads, during an annex's visit. Absent if it can't be run
+  // here and at once, and `out` is then of no use.
+  [[nodiscard]] virtual std::optional<Glanced> Glance(DbId db, const Batch& batch,
+                                                      engine::GlanceDepth depth,
+                                                      std::string& out) const = 0;
+  // Finds out whether what was glanced at with that mark is safe to tell. `told` is called
+  // once and soon, perhaps from inside, or as the backend is destroyed.
+  virtual void Confirm(DbId db, std::uint64_t mark, std::function<void(bool confirmed)> told) = 0;
   // Glances leave no trace, so the loop is told of them afterwards, many at a time.
   virtual void OnGlanced(DbId db) = 0;
 

@@ -1,5 +1,8 @@
 #include "redis/desk.h"
 
+#include <algorithm>
+
+#include "base/check.h"
 #include "base/rare.h"
 #include "redis/data_commands.h"
 
@@ -108,6 +111,25 @@ void Desk::On(AskForReport& /*note*/) {
   outbox_.Add(std::exchange(report_, {}));
 }
 
+// A connection that is on its way back takes its input along, for the session to answer.
+void Desk::On(Verdict& note) {
+  const Uptime now = runtime_.Now();
+  for (const LoanId id : note.loans) {
+    const auto found = clients_.find(id);
+    if (found == clients_.end() || found->second->given_up) continue;
+    Client& client = *found->second;
+    std::optional<Answer> answer = std::exchange(client.held, std::nullopt);
+    NEAP_CHECK(answer.has_value());
+    if (note.confirmed) {
+      Tell(client, *std::move(answer), now);
+    } else {
+      Rare<"redis: a desk's read was not confirmed">();
+      PassOn(client, client.input.size());
+    }
+    OnInput(client);
+  }
+}
+
 // ---- Clients
 
 std::unique_ptr<Desk::Client> Desk::Remove(LoanId id) {
@@ -119,7 +141,7 @@ std::unique_ptr<Desk::Client> Desk::Remove(LoanId id) {
 
 void Desk::OnInput(Client& client) {
   client.PauseIfFull();
-  if (client.input.empty() || client.withholding || client.given_up) return;
+  if (client.input.empty() || client.held || client.withholding || client.given_up) return;
   if (!client.pass) return PassOn(client, client.input.size());
   if (!client.is_linked()) queue_.push_back(client);
   AnswerSoon();
@@ -143,8 +165,13 @@ void Desk::AnswerSome() {
   const std::span questions = std::span(questions_).first(count);
   const Uptime knocked = runtime_.Now();
   annex_.Visit([&] { Look(questions, knocked); });
-  const Duration taken = runtime_.Now() - knocked;
-  for (Question& question : questions) Settle(question, taken);
+  const Uptime now = runtime_.Now();
+  for (Question& question : questions) {
+    question.answer.asked = knocked;
+    Settle(question, now);
+  }
+  for (AskToConfirm& note : unconfirmed_) outbox_.Add(std::move(note));
+  unconfirmed_.clear();
   AnswerSoon();
 }
 
@@ -153,7 +180,7 @@ void Desk::AnswerSome() {
 bool Desk::Parse(Client& client, Question& question) {
   question.client = &client;
   question.batch.Clear();
-  question.answered.reset();
+  question.tried = false;
   std::size_t others_end = 0;  // Just after the last request that is not a simple read.
   std::size_t reads = 0;       // Since then.
   parser_.Feed(client.input);
@@ -165,7 +192,7 @@ bool Desk::Parse(Client& client, Question& question) {
       ++reads;
       if (others_end > 0) continue;
       question.batch.Add(Access::kRead, client.pass->family, parser_.args());
-      question.input_bytes = end;
+      question.answer.input_bytes = end;
     } else if (others_end == 0 && reads >= kLeastStretch) {
       break;
     } else {
@@ -175,7 +202,7 @@ bool Desk::Parse(Client& client, Question& question) {
     }
   }
   parser_.Reset();
-  question.commands = question.batch.size();
+  question.answer.commands = question.batch.size();
   if (others_end == 0 && reads > 0) return true;
   PassOn(client, reads >= kLeastStretch ? others_end : client.input.size());
   return false;
@@ -185,42 +212,57 @@ void Desk::Look(std::span<Question> questions, Uptime knocked) {
   const Uptime entered = runtime_.Now();
   const Uptime leave_at = entered + std::max(entered - knocked, kLeastVisit);
   for (Question& question : questions) {
-    question.answered = Try(question);
+    question.tried = true;
+    question.glanced = Try(question);
     if (annex_.awaited() && runtime_.Now() >= leave_at) break;
   }
 }
 
-bool Desk::Try(Question& question) {
+std::optional<Glanced> Desk::Try(Question& question) {
   const Pass& pass = *question.client->pass;
   Batch batch = question.batch.Seal({.protocol = pass.protocol, .room_bytes = kDeskOutputBytes});
   batch.login = pass.login;
   const bool lesson = runtime_.random().Below(kBatchesPerLesson) == 0;
-  question.answer.clear();
-  if (!backend_.Glance(pass.db, batch,
-                       lesson ? engine::GlanceDepth::kCache : engine::GlanceDepth::kPageCache,
-                       question.answer)) {
-    return false;
-  }
-  const Result<Footer> footer = TakeFooter(question.answer, 0);
-  return footer && footer->steps_done == question.commands;
+  std::string& text = question.answer.text;
+  text.clear();
+  const std::optional<Glanced> glanced = backend_.Glance(
+      pass.db, batch, lesson ? engine::GlanceDepth::kCache : engine::GlanceDepth::kPageCache, text);
+  if (!glanced) return std::nullopt;
+  const Result<Footer> footer = TakeFooter(text, 0);
+  return footer && footer->steps_done == question.answer.commands ? glanced : std::nullopt;
 }
 
-void Desk::Settle(Question& question, Duration taken) {
+void Desk::Settle(Question& question, Uptime now) {
   Client& client = *question.client;
-  if (!question.answered) {
+  if (!question.tried) {
     Rare<"redis: a desk cut its visit short">();
-  } else if (*question.answered) {
-    Rare<"redis: a desk answered a read">();
-    client.input.erase(0, question.input_bytes);
-    client.answered_commands += question.commands;
-    ++report_.batches;
-    report_.read_times.Add(taken);
-    Write(client, question.answer);
-  } else {
+  } else if (!question.glanced) {
     Rare<"redis: a desk left a read to the loop">();
     PassOn(client, client.input.size());
+  } else if (!question.glanced->mark) {
+    Tell(client, question.answer, now);
+  } else {
+    Hold(client, *question.glanced->mark, question.answer);
   }
   OnInput(client);
+}
+
+// Within a visit, the marks of a database are all the same.
+void Desk::Hold(Client& client, std::uint64_t mark, const Answer& answer) {
+  client.held = answer;
+  const auto same = std::ranges::find(unconfirmed_, client.pass->db, &AskToConfirm::db);
+  AskToConfirm& note =
+      same != unconfirmed_.end() ? *same : unconfirmed_.emplace_back(client.pass->db, mark);
+  note.loans.push_back(client.id);
+}
+
+void Desk::Tell(Client& client, Answer answer, Uptime now) {
+  Rare<"redis: a desk answered a read">();
+  client.input.erase(0, answer.input_bytes);
+  client.answered_commands += answer.commands;
+  ++report_.batches;
+  report_.read_times.Add(now - answer.asked);
+  Write(client, std::move(answer.text));
 }
 
 void Desk::PassOn(Client& client, std::size_t bytes) {

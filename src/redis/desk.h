@@ -1,7 +1,8 @@
 // redis/desk.h: serves some of a busy host's connections on an annex.
 //
-// It does their system calls and their TLS, and answers simple reads itself. Everything else it
-// passes to the connection's session, which stays on the host's loop.
+// It does their system calls and their TLS, and answers simple reads itself, once the loop has had
+// them confirmed. Everything else it passes to the connection's session, which stays on the host's
+// loop.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -22,6 +23,14 @@ class Desk {
   void Read(std::vector<ToDesk>& notes);
 
  private:
+  // To the reads at the start of a client's input, which stay there until it has been told.
+  struct Answer {
+    std::string text;
+    std::size_t input_bytes = 0;
+    std::size_t commands = 0;
+    Uptime asked;
+  };
+
   struct Client final : internal::Linked, io::Stream::Receiver {
     Client(Desk& at, LoanId loan, std::unique_ptr<io::Stream> lent)
         : desk(at), id(loan), stream(std::move(lent)) {}
@@ -36,6 +45,7 @@ class Desk {
     std::unique_ptr<io::Stream> stream;
     std::optional<Pass> pass;
     std::string input;
+    std::optional<Answer> held;  // Until the loop's verdict.
     std::uint64_t passed_on_bytes = 0;
     std::uint64_t heard_bytes = 0;
     std::uint64_t answered_commands = 0;  // Since the last report.
@@ -49,10 +59,9 @@ class Desk {
   struct Question {
     Client* client = nullptr;
     PendingBatch batch;
-    std::size_t input_bytes = 0;
-    std::size_t commands = 0;
-    std::optional<bool> answered;  // Absent until it has been tried.
-    std::string answer;
+    bool tried = false;
+    std::optional<Glanced> glanced;  // If it has an answer.
+    Answer answer;
   };
 
   void On(Lend& note);
@@ -61,6 +70,7 @@ class Desk {
   void On(Recall& note);
   void On(Close& note);
   void On(AskForReport& note);
+  void On(Verdict& note);
 
   [[nodiscard]] std::unique_ptr<Client> Remove(LoanId id);
   void OnInput(Client& client);
@@ -68,8 +78,10 @@ class Desk {
   void AnswerSome();
   [[nodiscard]] bool Parse(Client& client, Question& question);
   void Look(std::span<Question> questions, Uptime knocked);
-  [[nodiscard]] bool Try(Question& question);
-  void Settle(Question& question, Duration taken);
+  [[nodiscard]] std::optional<Glanced> Try(Question& question);
+  void Settle(Question& question, Uptime now);
+  void Hold(Client& client, std::uint64_t mark, const Answer& answer);
+  void Tell(Client& client, Answer answer, Uptime now);
   void PassOn(Client& client, std::size_t bytes);
   void Write(Client& client, std::string bytes);
   void GiveUp(Client& client);
@@ -83,7 +95,8 @@ class Desk {
   internal::LinkedList<Client> queue_;  // Those with a pass and some input.
   io::Timer answering_;
   RequestParser parser_;
-  std::vector<Question> questions_;  // Kept for their buffers.
+  std::vector<Question> questions_;        // Kept for their buffers.
+  std::vector<AskToConfirm> unconfirmed_;  // Of one visit.
 
   Report report_;
   Uptime reported_at_;

@@ -33,7 +33,7 @@ Desks::Post::Post(Desks& desks, std::unique_ptr<io::Annex> opened)
   annex->House(std::move(made));
 }
 
-Desks::Desks(io::Runtime& runtime, const Backend& backend, Counters& counters,
+Desks::Desks(io::Runtime& runtime, Backend& backend, Counters& counters,
              const Server::Options& options)
     : runtime_(runtime),
       backend_(backend),
@@ -114,6 +114,14 @@ void Desks::On(Post& /*post*/, Return& note) {
   if (Lendable* const connection = Find(note.id)) return connection->OnReturn(note);
   if (note.stream->unsent_bytes() > kGuaranteedBytes) note.stream->Abort();
   note.stream.reset();
+}
+
+void Desks::On(Post& post, AskToConfirm& note) {
+  auto tell = [&post, alive = std::weak_ptr(alive_),
+               loans = std::move(note.loans)](bool confirmed) {
+    if (!alive.expired()) post.outbox.Add(Verdict{loans, confirmed});
+  };
+  backend_.Confirm(note.db, note.mark, std::move(tell));
 }
 
 void Desks::On(Post& post, Report& note) {

@@ -20,8 +20,7 @@ class Desk;
 // It must outlive its Lendables.
 class Desks {
  public:
-  Desks(io::Runtime& runtime, const Backend& backend, Counters& counters,
-        const Server::Options& options);
+  Desks(io::Runtime& runtime, Backend& backend, Counters& counters, const Server::Options& options);
 
   // It opens none before this.
   void Start(io::Network& network) { network_ = &network; }
@@ -56,6 +55,7 @@ class Desks {
   void On(Post& post, Input& note);
   void On(Post& post, AskForRecall& note);
   void On(Post& post, Return& note);
+  void On(Post& post, AskToConfirm& note);
   void On(Post& post, Report& note);
 
   void Tally(Lendable& connection, std::uint64_t commands);
@@ -68,7 +68,7 @@ class Desks {
   [[nodiscard]] Lendable* Find(LoanId id) const;
 
   io::Runtime& runtime_;
-  const Backend& backend_;
+  Backend& backend_;
   Counters& counters_;
   io::Network* network_ = nullptr;
   std::size_t most_;
@@ -90,6 +90,7 @@ class Desks {
   boost::unordered_flat_map<DbId, std::uint64_t>
       busy_in_;  // The last period in which each was not quiet.
   io::Timer review_;
+  std::shared_ptr<void> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace neap::redis

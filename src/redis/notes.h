@@ -4,6 +4,7 @@
 // acted on all earlier notes when it gives the connection back.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -22,6 +23,7 @@
 namespace neap::redis {
 
 using LoanId = std::uint64_t;
+using Loans = boost::container::small_vector<LoanId, 4>;
 
 // A desk is for small requests and replies. These are the most of each that it has for one
 // connection, which stays on the loop for as long as it deals in more.
@@ -60,8 +62,13 @@ struct Close {
   LoanId id = 0;
 };
 struct AskForReport {};
+// Answers AskToConfirm. A read that is not confirmed is passed on.
+struct Verdict {
+  Loans loans;
+  bool confirmed = false;
+};
 
-using ToDesk = std::variant<Lend, Invite, Output, Recall, Close, AskForReport>;
+using ToDesk = std::variant<Lend, Invite, Output, Recall, Close, AskForReport, Verdict>;
 
 // ---- To the loop
 
@@ -79,6 +86,12 @@ struct Return {
   std::string input;
   std::optional<Error> closed;  // If the stream has said so.
 };
+// The desk holds answers for these, from one visit. See Backend::Confirm.
+struct AskToConfirm {
+  DbId db{};
+  std::uint64_t mark = 0;
+  Loans loans;
+};
 // Of the time since the last.
 struct Report {
   struct Answered {
@@ -93,7 +106,7 @@ struct Report {
   Histogram read_times;
 };
 
-using FromDesk = std::variant<Input, AskForRecall, Return, Report>;
+using FromDesk = std::variant<Input, AskForRecall, Return, AskToConfirm, Report>;
 
 // Gathers the notes of one turn, since waking another thread costs more than several requests do.
 template <class Note>

@@ -9,7 +9,7 @@ namespace neap::replication {
 Commons::Commons(Services given, std::function<bool()> muted)
     : services(std::move(given)),
       started(services.runtime.Now()),
-      links(services.self, services.runtime, services.network, services.directory,
+      links(services.self, services.runtime, services.network, services.directory, last_beat,
             std::move(muted)),
       dialer(services.runtime, services.network) {}
 

@@ -13,11 +13,11 @@
 #include "engine/engine.h"
 #include "files/file_store.h"
 #include "log/log.h"
+#include "replication/catalog_confirmer.h"
 #include "replication/counters.h"
 #include "replication/crowd.h"
 #include "replication/links.h"
 #include "replication/reclaimer.h"
-#include "replication/vigil.h"
 #include "rpc/dialer.h"
 
 namespace neap::replication {
@@ -49,7 +49,8 @@ struct Services {
   std::function<Task<Result<Seed>>(catalog::Database)> copy_source;
   // Whether that host shows, now, that its replica is in sync and has all that is at stake.
   std::function<Task<bool>(NodeName, Stake)> has_better_copy;
-  std::uint64_t boot = 0;  // See clock::Mark.
+  std::uint64_t boot = 0;       // See clock::Mark.
+  bool reads_by_lease = false;  // See host::Options.
 };
 
 // What replication keeps once for the whole host.
@@ -60,13 +61,15 @@ struct Commons {
   Services services;
   Uptime started;
   Counters counters;
+  Beat last_beat = 0;
   Links links;
+  CatalogConfirmer catalog_confirmer{services.runtime, last_beat, services.incarnation,
+                                     services.directory};
   rpc::Dialer dialer;
   // For what a purge waits on. It takes the peer's own link if it must, and so proves nothing about
   // the network.
   rpc::Dialer detouring{services.runtime, services.network};
   Reclaimer reclaimer{services.runtime};
-  Vigil vigil{services.runtime, services.incarnation};
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

@@ -58,7 +58,7 @@ class Follower final : Link::Watcher {
   // Whether writes that grow should wait for room on its disk. It is sent them even once expelled.
   [[nodiscard]] bool short_of_space() const;
 
-  // Whether commits and leases need it. Membership decides.
+  // Whether commits and reads need it. Membership decides.
   bool required = false;
 
  private:

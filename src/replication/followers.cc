@@ -61,30 +61,22 @@ LogIndex Followers::Held() const {
   return held;
 }
 
+bool Followers::Alone() const {
+  return quorum_ == 1 && std::ranges::none_of(followers_, &Follower::required);
+}
+
 bool Followers::Leased(Uptime at) const {
-  return Present() && !MayBeReplaced() &&
-         std::ranges::all_of(followers_, [at](const Follower& follower) {
+  if (Alone() && at >= context_.commons.catalog_confirmer.lease_until()) return false;
+  return Present() && std::ranges::all_of(followers_, [at](const Follower& follower) {
            return !follower.required || at < follower.link().lease_until();
          });
 }
 
-bool Followers::MayBeReplaced() const {
-  return std::ranges::none_of(followers_, &Follower::required) && context_.commons.vigil.in_doubt();
-}
-
-void Followers::Renew(Uptime now) {
+void Followers::Renew(Uptime now) const {
+  if (Alone()) context_.commons.catalog_confirmer.Renew(now);
   for (const Follower& follower : followers_) {
     if (follower.required) follower.shared_link()->Renew(now);
   }
-}
-
-Task<> Followers::AwaitLease(Uptime at) {
-  const auto late = std::ranges::find_if(followers_, [at](const Follower& follower) {
-    return follower.required && at >= follower.link().lease_until();
-  });
-  if (late == followers_.end()) co_return co_await io::Sleep(context_.runtime, kLeasePause);
-  const std::shared_ptr<Link> link = late->shared_link();
-  co_await io::WaitAtMost(context_.runtime, kLeasePause, link->renewed());
 }
 
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
@@ -95,6 +87,7 @@ clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) 
   for (const Follower& follower : followers_) {
     accompanied = accompanied || follower.link().channel() != nullptr;
     witnesses.Hear(follower.link());
+    estimate.OnStoodStill(follower.link().unaware_beat());
   }
   if (!accompanied) return estimate.Hear(now, own.Read(now, context_.runtime.WallTime()), {});
   witnesses.Complete();

@@ -37,14 +37,12 @@ class Followers {
   [[nodiscard]] bool Present() const;
   // The last entry that enough copies hold, if the primary holds it.
   [[nodiscard]] LogIndex Held() const;
-  // No other replica can have begun to serve by that time.
+  // It needs no backup, so only the catalog can tell that another start of its host has taken over.
+  [[nodiscard]] bool Alone() const;
+  // No other replica can have begun to serve by that time, unless a clock has stood still.
   [[nodiscard]] bool Leased(Uptime at) const;
-  // It needs no backup, and another start of its host may have taken over. See vigil.h.
-  [[nodiscard]] bool MayBeReplaced() const;
-  // Call it for each read. See Link::Renew.
-  void Renew(Uptime now);
-  // Waits until Leased(at) may have changed.
-  Task<> AwaitLease(Uptime at);
+  // Call it for each read by lease. See Link::Renew.
+  void Renew(Uptime now) const;
   // The true time lies between these, if at most one clock is wrong.
   [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;
 

@@ -20,19 +20,42 @@ void Link::Renew(Uptime now) {
   if (up_ && now - last_ping_ >= kRenewal) SendPing(now);
 }
 
+// Never before the turn's other requests have come, so that they share it.
+void Link::OnBeatWanted() {
+  const Uptime due = last_ping_ + (kBeatGap * std::ssize(pings_));
+  beat_.Set(std::max(due - runtime_.Now(), Duration::zero()), [this] {
+    if (up_) SendPing(runtime_.Now());
+  });
+}
+
 void Link::SendPing(Uptime now) {
+  beat_.Clear();
   last_ping_ = now;
-  asked_until_.push_back(now + lease());
+  pings_.push_back({NumberBeat(), now + lease()});
   channel_->Send(Ping{now, answered_, lease()});
 }
 
+// The time between two answers lies within that from the first Ping to the second Pong.
+void Link::CompareCounts(const Pong& pong, Uptime now) {
+  if (!pong.answered) return;
+  const auto before = std::exchange(counts_, std::pair(pong.sent, *pong.answered));
+  if (!before ||
+      *pong.answered - before->second <= AtMost(now - before->first) + kLeastStandstill) {
+    return;
+  }
+  Rare<"replication: a host found that its clocks had stood still">();
+  OnStoodStill();
+}
+
 void Link::OnPong(const Pong& pong, Uptime now) {
-  if (asked_until_.empty()) return;
-  lease_until_ = std::max(lease_until_, asked_until_.front());
-  asked_until_.pop_front();
+  if (pings_.empty()) return;
+  const Unanswered ping = pings_.front();
+  pings_.pop_front();
+  lease_until_ = std::max(lease_until_, ping.lease_until);
   renewed_.NotifyAll();
   // One hiccup lengthens no lease.
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
+  CompareCounts(pong, now);
   answered_ = pong.answered;
   clock_ = {pong.clock.earliest, pong.clock.latest + AtMost(now - pong.sent)};
   last_pong_ = now;
@@ -40,6 +63,8 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   // late.
   const bool late = now - pong.sent > clock::kTolerance;
   if (!std::exchange(late_, late) && late) SendPing(now);
+  if (beat_wanted()) OnBeatWanted();
+  OnBeatAnswered(ping.beat);
   if (up_ && condition_ == pong.condition && more_ == pong.more) return;
   up_ = true;
   hung_up_ = refused_ = false;
@@ -62,11 +87,12 @@ void Link::Announce() {
 }
 
 Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
-             const catalog::Directory& directory, std::function<bool()> muted)
+             const catalog::Directory& directory, Beat& last_beat, std::function<bool()> muted)
     : self_(std::move(self)),
       runtime_(runtime),
       network_(network),
       directory_(directory),
+      last_beat_(last_beat),
       muted_(std::move(muted)),
       clock_(runtime.Now(), runtime.WallTime()),
       timer_(runtime) {
@@ -78,7 +104,7 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
 std::shared_ptr<Link> Links::To(const NodeName& peer) {
   std::shared_ptr<Link>& link = links_[peer];
   if (!link) {
-    link = std::make_shared<Link>(runtime_);
+    link = std::make_shared<Link>(runtime_, last_beat_);
     link->to_self_ = peer == self_;
     Dial(peer, *link);
   }
@@ -150,7 +176,7 @@ void Links::Dial(const NodeName& peer, Link& link) {
   link.received_bytes_ = 0;
   link.silent_ticks_ = 0;
   link.lease_until_ = {};
-  link.asked_until_.clear();
+  link.pings_.clear();
   link.channel_->OnClose([this, peer, &link, channel = link.channel_.get()](const Error&) {
     if (by_channel_.contains(channel)) OnClosed(peer, link);
   });

@@ -9,13 +9,14 @@
 
 #include "catalog/directory.h"
 #include "clock/own_clock.h"
+#include "replication/confirmer.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
 
-class Link {
+class Link final : public Confirmer {
  public:
   class Watcher : public internal::Linked {
    public:
@@ -26,7 +27,8 @@ class Link {
     ~Watcher() = default;
   };
 
-  explicit Link(const io::Runtime& runtime) : runtime_(runtime), down_since_(runtime.Now()) {}
+  Link(io::Runtime& runtime, Beat& last_beat)
+      : Confirmer(last_beat), runtime_(runtime), down_since_(runtime.Now()), beat_(runtime) {}
 
   // Null unless the peer is answering. A channel that falls silent is closed.
   [[nodiscard]] rpc::Channel* channel() const { return up_ ? channel_.get() : nullptr; }
@@ -66,7 +68,14 @@ class Link {
  private:
   friend class Links;
 
+  struct Unanswered {
+    Beat beat = 0;
+    Uptime lease_until;
+  };
+
+  void OnBeatWanted() override;
   void SendPing(Uptime now);
+  void CompareCounts(const Pong& pong, Uptime now);
   void OnPong(const Pong& pong, Uptime now);
   void Drop(Uptime last_heard);
   void Announce();
@@ -81,7 +90,7 @@ class Link {
   bool hung_up_ = false;  // Since it was last up.
   bool refused_ = false;
   Uptime lease_until_{};
-  std::deque<Uptime> asked_until_;  // By each Ping that has yet to be answered.
+  std::deque<Unanswered> pings_;
   Uptime last_ping_{};
   Uptime busy_until_{};
   Duration trip_{};  // A moving mean.
@@ -90,6 +99,8 @@ class Link {
   clock::Reading clock_;
   Uptime last_pong_{};
   std::optional<Uptime> answered_;
+  // Of the last Pong on any channel: when its Ping left, and by the peer's count when it did.
+  std::optional<std::pair<Uptime, Uptime>> counts_;
 
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;
@@ -97,13 +108,14 @@ class Link {
   internal::LinkedList<Watcher> watchers_;
   Signal changed_;
   Signal renewed_;
+  io::Timer beat_;
 };
 
 class Links {
  public:
   // While `muted` returns true, every link is down.
   Links(NodeName self, io::Runtime& runtime, io::Network& network,
-        const catalog::Directory& directory, std::function<bool()> muted);
+        const catalog::Directory& directory, Beat& last_beat, std::function<bool()> muted);
 
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
@@ -153,6 +165,7 @@ class Links {
   io::Runtime& runtime_;
   io::Network& network_;
   const catalog::Directory& directory_;
+  Beat& last_beat_;
   std::function<bool()> muted_;
   clock::OwnClock clock_;
   rpc::Handlers handlers_;

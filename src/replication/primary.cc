@@ -112,30 +112,38 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
                                 engine::Engine::Body body) {
   // What could not commit is not logged, so that the client can be told that it was not done.
   if (!serving()) membership_.Wake();
-  while (paused_ || !serving() || clock_.Unsettled()) {
-    if (!paused_ && serving()) co_await io::Sleep(context_.runtime, kLeasePause);
-    if (paused_ || !serving()) co_await readiness_.Wait();
-  }
-  const LogIndex before = last().index;
-  request.begun = true;
-  NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
-  request.executed = true;
-  request.logged = intent.writes && awaited > before;
-  while (store_.history().committed() < awaited) co_await committed_.Wait();
+  for (;; request.executed = false) {
+    while (paused_ || !serving() || clock_.Unsettled()) {
+      if (!paused_ && serving()) {
+        co_await io::Sleep(context_.runtime, kLeasePause);
+      } else if (LacksCatalog()) {
+        co_await io::Sleep(context_.runtime, kTick / 2);
+      } else {
+        co_await readiness_.Wait();
+      }
+    }
+    // The heartbeats travel during the lookups and the commit.
+    if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
+    const std::optional<Beat> mark = confirmations_.Mark();
+    if (mark) confirmations_.Ask(*mark);
+    const LogIndex before = last().index;
+    request.begun = true;
+    NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
+    request.executed = true;
+    request.logged = intent.writes && awaited > before;
+    while (store_.history().committed() < awaited) co_await committed_.Wait();
+    if (!mark) co_return {};
+    while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+    if (confirmations_.Confirmed(*mark)) co_return {};
 
-  // Committing an entry logged since the request came proves as much as a lease does.
-  if (awaited > before && !followers_.MayBeReplaced()) co_return {};
-  // The lease need only cover this moment, however long its renewal takes to come.
-  const Uptime read = context_.runtime.Now();
-  for (followers_.Renew(read); !followers_.Leased(read); followers_.Renew(context_.runtime.Now())) {
-    Rare<"replication: a read waited for a lease">();
-    co_await followers_.AwaitLease(read);
+    // It may have met a key that had expired, or begun a life too early.
+    Rare<"replication: a request was run by clocks that had stood still">();
+    if (request.logged) co_return Fail(ErrorKind::kUnknown, "its primary's clocks stood still");
   }
-  co_return {};
 }
 
 bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const {
-  if (paused_ || !leased()) return false;
+  if (paused_ || !serving()) return false;
   const auto clock = [this] { return clock_.PeekKeyTime(); };
   const std::optional<LogIndex> observed = engine_.Glance(depth, clock, body);
   return observed && *observed <= committed();
@@ -143,7 +151,7 @@ bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const
 
 void Primary::OnGlanced() {
   context_.files.errands().pace().OnTenant();
-  followers_.Renew(context_.runtime.Now());
+  if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
 }
 
 Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)> work) {
@@ -155,7 +163,10 @@ Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)>
 Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
   while (!started_) co_await readiness_.Wait();
   co_await Committed(Log(false, {}));  // A deposed primary gets no further.
-  while (followers_.MayBeReplaced()) co_await io::Sleep(context_.runtime, kLeasePause);
+  if (const std::optional<Beat> mark = confirmations_.Mark(); mark && followers_.Alone()) {
+    confirmations_.Ask(*mark);
+    while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+  }
   co_return co_await work(engine_);
 }
 
@@ -260,6 +271,7 @@ void Primary::OnFollowerChanged() {
   if (started_ && ShortOfSpace()) engine_.OnShortOfSpace();
   membership_.Wake();
   followers_.Wake();
+  confirmations_.Review();
   readiness_.NotifyAll();
 }
 
@@ -359,6 +371,9 @@ bool Primary::OutOfSlack() const {
 }
 
 std::string Primary::Obstacle() const {
+  if (followers_.Alone() && (LacksCatalog() || confirmations_.awaited())) {
+    return fmt::format("its only replica, on {}, is waiting for the catalog", context_.self);
+  }
   std::vector<NodeName> awaited;
   for (const Follower& follower : followers_) {
     if (!follower.sound() && (follower.required || !followers_.Present())) {

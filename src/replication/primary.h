@@ -9,6 +9,7 @@
 #include <string>
 
 #include "engine/engine.h"
+#include "replication/confirmations.h"
 #include "replication/membership.h"
 #include "replication/parts.h"
 #include "replication/primary_clock.h"
@@ -28,10 +29,11 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
   // failure but kUnknown, its writes never take effect.
   Task<Result<Served>> Serve(engine::Intent intent, engine::Engine::Body body);
-  // Likewise for a read from another thread: see engine/glance.h. Returns whether its result is
-  // safe to tell now. If not, call Serve.
+  // Likewise for a read from another thread: see engine/glance.h. If it returns false, call Serve.
+  // Otherwise the result is safe to tell once the mark that it then had is confirmed.
   [[nodiscard]] bool Glance(engine::GlanceDepth depth, engine::Engine::Body body) const;
-  // Does for recent glances what Serve does for each read: the lease is kept up for the next.
+  [[nodiscard]] Confirmations& confirmations() { return confirmations_; }
+  // Does for recent glances what Serve does for each read, beside confirming it.
   void OnGlanced();
   // As Serve, for an operator's work on the engine, once the primary has shown that it is current.
   Task<Result<Served>> Use(std::function<Task<Result<>>(engine::Engine&)> work);
@@ -39,8 +41,8 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
   // Null until it first serves.
   [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
-  [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
-  // Whether it would answer a read now, without asking anyone.
+  [[nodiscard]] bool serving() const { return started_ && followers_.Present() && !LacksCatalog(); }
+  // Whether it could answer a read by lease now.
   [[nodiscard]] bool leased() const {
     return started_ && followers_.Leased(context_.runtime.Now());
   }
@@ -93,6 +95,10 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
     return context_.condition.disk_low && engine_.failing();
   }
 
+  [[nodiscard]] bool LacksCatalog() const {
+    return context_.commons.catalog_confirmer.failing() && followers_.Alone() &&
+           confirmations_.Mark();
+  }
   Task<> Start(const Uptime& lease_over);
   // Returns whether there were any parts.
   Task<bool> Replay();
@@ -123,6 +129,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   Cutter cutter_;
   io::Timer dispatch_;
   Followers followers_;
+  Confirmations confirmations_{context_, followers_};
   Membership membership_;
   engine::Engine engine_;
   PrimaryClock clock_;

@@ -29,7 +29,7 @@ class Requests {
     Task<Result<Served>> Run(Task<Result<>> work);
 
     bool begun = false;     // The engine has it.
-    bool executed = false;  // It only waits for a commit or a lease.
+    bool executed = false;  // It only waits for a commit or a confirmation.
     bool logged = false;
 
    private:

@@ -1,12 +1,23 @@
 // replication/timing.h: the durations of replication, side by side because they depend on each
-// other. Safety rests only on each grant outlasting its lease. The rest decides how soon a fault is
-// noticed.
+// other. Reads by lease are safe only if each grant outlasts its lease. The rest decides how soon a
+// fault is noticed.
 #pragma once
 
 #include "base/time.h"
 #include "clock/own_clock.h"
 
 namespace neap::replication {
+
+// ---- Confirming reads
+
+// A heartbeat that reads wait for leaves at once on a link that has none under way. Otherwise it
+// keeps this far behind the last, for each of those. So a near peer gets one at a time, and a
+// distant one a few in each round trip.
+inline constexpr Duration kBeatGap = 100us;
+// Clocks that stood still for less keep a key's life within its promised error.
+inline constexpr Duration kLeastStandstill = 10ms;
+// A desk's read that is not confirmed within this is run again on the loop.
+inline constexpr Duration kConfirmPatience = 300ms;
 
 // ---- Leases
 
@@ -27,7 +38,8 @@ inline constexpr int kTripsPerLease = 4;
 // Requests renew a lease this often, and each tick does for a while after the last of them.
 inline constexpr Duration kRenewal = kShortLease / 4;
 inline constexpr Duration kBusyFor = 10s;
-// A read that waits for a lease looks this often for what else may have changed.
+// What waits for a lease to end, or for the clocks to settle, looks this often for what else may
+// have changed.
 inline constexpr Duration kLeasePause = 10ms;
 static_assert(kShortLease <= kLease && AtMost(kShortLease) > kShortLease);
 static_assert(AtLeast(AtMost(kShortLease)) >= kShortLease && AtLeast(kGrant) >= kLease);

@@ -5,7 +5,6 @@ import contextlib
 import re
 import shutil
 import subprocess
-import time
 
 import pytest
 import redis
@@ -59,13 +58,14 @@ class Twins:
         return re.findall(r"--stopped-at ([\d.:]+/\d+)\D", self.log.read_text())[:1]
 
     def read_from_the_original_after_the_copy_has_started(self):
-        """Returns what the original answers, and what the copy does."""
+        """Returns what the original answers with etcd down, and what the copy did before."""
         self.cluster.kill("etcd-0")  # So the original hears of no new address.
         etcd = self.serve("etcd")
         self.start_the_copy()
+        copys = answer(self.copy, "GET", "key")
         etcd.kill()
         self.cluster.resume("host-0")
-        return answer(self.original, "GET", "key"), answer(self.copy, "GET", "key")
+        return answer(self.original, "GET", "key"), copys
 
 
 @pytest.fixture
@@ -77,7 +77,9 @@ def twins(start_cluster, tmp_path, port):
 
 @pytest.mark.release_only
 def test_a_copy_at_the_same_address_leaves_no_stale_only_replica(twins):
-    assert twins.read_from_the_original_after_the_copy_has_started() == (b"old", None)
+    assert twins.read_from_the_original_after_the_copy_has_started() == (None, None)
+    twins.serve("etcd")
+    wait_until(lambda: answer(twins.original, "GET", "key") == b"old")
 
 
 @pytest.mark.release_only
@@ -94,15 +96,12 @@ def test_a_frozen_original_gives_way_to_a_copy_that_was_told_it_had_stopped(twin
     waiting.kill()
     waiting.wait()
     assert not twins.start_the_copy("--stopped-at", *word)[1]
-    time.sleep(1.1)  # A shorter freeze gives it no cause to ask.
     twins.cluster.resume("host-0")
     assert answer(twins.original, "GET", "key") != b"old"
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 1.15: a clone of a whole machine passes for its reboot",
-                   strict=False)
 def test_a_clone_of_the_whole_machine_leaves_no_stale_only_replica(twins):
     # Like a clone, the copy then finds nothing to show that it is not the original.
     stored.etcd(twins.cluster, "deleterange", key=b"neap/tenures/host-0")
-    assert twins.read_from_the_original_after_the_copy_has_started() != (b"old", b"new")
+    assert twins.read_from_the_original_after_the_copy_has_started() == (None, b"new")

@@ -73,6 +73,33 @@ TEST_P(Fencing, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
   EXPECT_EQ(Do({"GET", "k"}), "2");
 }
 
+// By its own clock the write is in time, whichever of the two it takes up first.
+TEST_P(Fencing, NorDoesOneWhosePrimarysClocksStoodStill) {
+  sim::Machine& primary = cluster_.machine(0);
+  sim::Network& forwarder = cluster_.machine(kForwarder).network();
+  redis::Client direct(tenant_.runtime(), tenant_.network(), "host-0:1");
+  ASSERT_TRUE(world_.Run(direct.LogIn("acme", "secret", 5s)));
+  world_.consensus().SetDown(true);
+  forwarder.conditions().latency = {2ms, 2ms};
+  for (Duration offset{}; offset < 8ms; offset += 250us) {
+    ASSERT_EQ(Do({"SET", "k", "first"}), "OK");
+    connection_.Send({"SET", "k", "late"});
+    world_.RunFor(offset);
+    primary.runtime().PauseWithClocks();
+    world_.RunFor(5ms);
+    primary.network().OrphanConnectionsWith(forwarder);
+    const std::string told = world_.Run(connection_.Receive(15s)).value().text;
+    ASSERT_THAT(told, testing::AnyOf("OK", HasSubstr("outcome unknown")));
+    direct.Send({"MSET", "k", "next", "witness", std::to_string(offset.count())});
+    world_.RunFor(5ms);
+    primary.runtime().Resume();
+    ASSERT_TRUE(world_.Run(direct.Receive(15s)));
+    world_.RunFor(3s);
+    if (Do({"GET", "witness"}) != std::to_string(offset.count())) continue;
+    EXPECT_EQ(Do({"GET", "k"}), "next") << ToSeconds(offset);
+  }
+}
+
 // The forwarder hears of the reset at once. The primary does not, and still has the write.
 TEST_P(Fencing, NorIsOneDoneLaterWhoseConnectionWasReset) {
   sim::Machine& backup = cluster_.machine(1);

@@ -65,6 +65,42 @@ TEST_F(GlanceTest, APrimaryThatIsCutOffStopsAnsweringWhenItsLeaseEnds) {
   EXPECT_NE(world.Run(reader->Receive(kLimit)).value().text, "first");
 }
 
+TEST_F(GlanceTest, NorDoesOneAnswerWhoseClocksStoodStill) {
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "first"}), "OK");
+  ReadUntilGlanced("k");
+  cluster.machine(0).runtime().PauseWithClocks();
+  cluster.CutOff(0);
+  while (cluster.Do(1, {"SET", "k", "second"}) != "OK") {
+  }
+  reader->Send({"GET", "k"});
+  world.RunFor(10ms);
+  cluster.machine(0).runtime().Resume();
+  EXPECT_NE(world.Run(reader->Receive(kLimit)).value().text, "first");
+}
+
+TEST_F(GlanceTest, AKeyThatExpiredWhileTheClocksStoodStillIsNotServed) {
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "v"}), "OK");
+  ReadUntilGlanced("k");
+  ASSERT_EQ(cluster.Do(0, {"PEXPIRE", "k", "300"}), "1");
+  cluster.machine(0).runtime().PauseWithClocks();
+  world.RunFor(700ms);
+  reader->Send({"GET", "k"});
+  world.RunFor(10ms);
+  cluster.machine(0).runtime().Resume();
+  EXPECT_EQ(world.Run(reader->Receive(kLimit)).value().text, "");
+}
+
+TEST_F(GlanceTest, AReadThatIsNotConfirmedInTimeIsAnsweredOnceByTheLoop) {
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "first"}), "OK");
+  ReadUntilGlanced("k");
+  cluster.machine(1).runtime().Pause();
+  world.timeline().After(600ms, [this] { cluster.machine(1).runtime().Resume(); });
+  const Duration asked = world.elapsed();
+  EXPECT_EQ(Glances([&] { EXPECT_EQ(Read("k"), "first"); }), 0);
+  EXPECT_GE(world.elapsed() - asked, 600ms);
+  EXPECT_EQ(Read("absent"), "");
+}
+
 TEST_F(GlanceTest, AWriteIsNotShownBeforeItCommits) {
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "first"}), "OK");
   ReadUntilGlanced("k");

@@ -44,7 +44,7 @@ TEST(Lease, ANewPrimaryWaitsOutTheOldOnes) {
   }
 }
 
-// Whether host 0 would answer a read while another has begun to serve.
+// Whether host 0 could answer a read by lease while another has begun to serve.
 bool Overlap(Cluster& cluster, Duration length) {
   const auto serves = [&](std::size_t host) {
     if (!cluster.machine(host).running()) return false;

@@ -9,6 +9,7 @@ namespace {
 
 using testing::AnyOf;
 using testing::Each;
+using testing::HasSubstr;
 using testing::Not;
 using testing::StartsWith;
 
@@ -25,6 +26,32 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
   void KeepOneReplica() {
     cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
     ASSERT_TRUE(cluster.Settle());
+  }
+  void ReadByLease() {
+    Options options = cluster.OptionsOf(0);
+    options.reads_by_lease = copy.reads_by_lease = true;
+    world.Run(cluster.host(0).HandOver());
+    cluster.machine(0).Kill();
+    cluster.Start(0, options);
+    ASSERT_TRUE(cluster.Settle());
+    ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "old");
+  }
+  // Returns as soon as the clone has acknowledged a write.
+  void CloneAndWrite() {
+    CutOffAndCopy();
+    cluster.MakeCloneOf(kTwin, 0);
+    cluster.Start(kTwin, copy);
+    for (int tries = 0; cluster.Do(kTwin, {"SET", "key", "new"}) != "OK"; ++tries) {
+      ASSERT_LT(tries, 100);
+      world.RunFor(10ms);
+    }
+  }
+  void ExpectTheOriginalToServeNothing() {
+    std::vector<Task<std::string>> requests;
+    requests.push_back(cluster.Send(0, {"GET", "key"}));
+    requests.push_back(cluster.Send(0, {"SET", "other", "lost"}));
+    cluster.machine(0).runtime().Resume();
+    EXPECT_THAT(world.Run(WhenAll(std::move(requests))), Each(Not(AnyOf("old", "OK"))));
   }
   void CutOffAndCopy() {
     sim::World::Cut(cluster.machine(0), cluster.machine(kTwin));
@@ -46,7 +73,7 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
     cluster.Start(kTwin, copy, {disk});
     world.RunFor(1min);
     EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-"));
-    EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
+    EXPECT_THAT(cluster.Do(0, {"GET", "key"}), AnyOf("old", HasSubstr("waiting for the catalog")));
   }
 
   Cluster cluster{4, GetParam()};
@@ -56,20 +83,22 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
 
 // The second start can't tell from the catalog that the host has moved.
 TEST_P(TwinLease, OneThatIsStartedASecondTimeWaitsOutTheLeaseOfTheOriginal) {
+  ReadByLease();
   CutOffAndCopy();
+  const std::uint64_t epoch = cluster.Record().config.epoch;
   const auto original = LastStart();
   cluster.Start(kTwin, copy);
   ASSERT_TRUE(world.RunUntil([&] { return LastStart() != original; }));
   cluster.machine(kTwin).Kill();
   world.RunFor(100ms);
-  ASSERT_EQ(cluster.Record().config.epoch, 1);
+  ASSERT_EQ(cluster.Record().config.epoch, epoch);
 
   // The original is being read, so it keeps its leases up. Then it stops hearing its backups.
   cluster.Start(kTwin, copy);
   ASSERT_TRUE(world.RunUntil([&] {
     if (replication::Primary* const primary = cluster.replica(0).primary()) primary->OnGlanced();
-    return cluster.replica(1).record().config.epoch > 1 ||
-           cluster.replica(2).record().config.epoch > 1;
+    return cluster.replica(1).record().config.epoch > epoch ||
+           cluster.replica(2).record().config.epoch > epoch;
   }));
   for (const std::size_t host : {1, 2}) {
     cluster.machine(host).network().Cut(cluster.machine(0).network());
@@ -84,9 +113,9 @@ TEST_P(TwinLease, OneOfAnOnlyReplicaWaitsUntilTheOriginalIsKnownToHaveStopped) {
   cluster.Start(kTwin, copy);
   world.RunFor(1min);
   EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-TRYAGAIN"));
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
 
   cluster.machine(0).consensus().conditions().reachable = true;
+  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
   world.Run(cluster.host(0).HandOver());
   cluster.machine(0).Kill();
   world.Heal();
@@ -163,22 +192,39 @@ TEST_P(TwinLease, AnOriginalThatWakesAsksWhetherACloneOfItsMachineTookOver) {
   cluster.Start(kTwin, copy);
   world.RunFor(2s);
   ASSERT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
-
-  std::vector<Task<std::string>> requests;
-  requests.push_back(cluster.Send(0, {"GET", "key"}));
-  requests.push_back(cluster.Send(0, {"SET", "other", "lost"}));
-  cluster.machine(0).runtime().Resume();
-  EXPECT_THAT(world.Run(WhenAll(std::move(requests))), Each(Not(AnyOf("old", "OK"))));
+  ExpectTheOriginalToServeNothing();
 }
 
-TEST_P(TwinLease, OneThatWakesToFindTheCatalogDownServesOn) {
+TEST_P(TwinLease, AnOriginalThatIsCutOffServesNothingBesideAClone) {
   KeepOneReplica();
-  cluster.machine(0).runtime().Pause();
+  ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "old");
+  CloneAndWrite();
+  ExpectTheOriginalToServeNothing();
+}
+
+TEST_P(TwinLease, NorDoesOneWhoseClocksStoodStill) {
+  KeepOneReplica();
+  ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "old");
+  cluster.machine(0).runtime().PauseWithClocks();
+  CloneAndWrite();
+  ExpectTheOriginalToServeNothing();
+}
+
+TEST_P(TwinLease, ACloneWaitsOutTheLeaseOfAnOriginalThatReadsByOne) {
+  KeepOneReplica();
+  ReadByLease();
+  copy.stopped_at = GiveTheCopyItsAddress();  // So that it does not seem to have moved.
+  CloneAndWrite();
+  ExpectTheOriginalToServeNothing();
+}
+
+TEST_P(TwinLease, AnOnlyReplicaWaitsForTheCatalogAndLogsNothingMeanwhile) {
+  KeepOneReplica();
   cluster.machine(0).consensus().conditions().reachable = false;
-  world.RunFor(10s);
-  cluster.machine(0).runtime().Resume();
-  EXPECT_EQ(cluster.Do(0, {"SET", "key", "new"}), "OK");
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "new");
+  EXPECT_THAT(cluster.Do(0, {"GET", "key"}), HasSubstr("waiting for the catalog"));
+  EXPECT_THAT(cluster.Do(0, {"SET", "key", "new"}), StartsWith("-TRYAGAIN"));
+  cluster.machine(0).consensus().conditions().reachable = true;
+  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
 }
 
 TEST_P(TwinLease, OrUntilAnOperatorSaysSo) {

@@ -183,12 +183,19 @@ class MemoryBackend final : public Backend {
   Task<Result<std::string>> ListClientsElsewhere(DbId /*id*/) override { co_return ""; }
 
   // Only "acme" is led here.
-  [[nodiscard]] bool Glance(DbId db, const Batch& batch, engine::GlanceDepth /*depth*/,
-                            std::string& out) const override {
-    if (db != IdOf("acme")) return false;
+  [[nodiscard]] std::optional<Glanced> Glance(DbId db, const Batch& batch,
+                                              engine::GlanceDepth /*depth*/,
+                                              std::string& out) const override {
+    if (db != IdOf("acme")) return std::nullopt;
     MemoryDatabase copy = databases.at("acme");
     MemoryTransaction transaction(copy, now);
-    return Execute(batch, transaction, out).RunAtOnce().value().has_value();
+    if (!Execute(batch, transaction, out).RunAtOnce().value()) return std::nullopt;
+    return runtime_.random().Chance(0.2) ? Glanced{} : Glanced{1};
+  }
+  // A few are refused, as when a primary steps down.
+  void Confirm(DbId /*db*/, std::uint64_t /*mark*/, std::function<void(bool)> told) override {
+    runtime_.Schedule(runtime_.random().Between(0us, 200us),
+                      std::bind_front(std::move(told), !runtime_.random().Chance(0.02)));
   }
   void OnGlanced(DbId /*db*/) override {}
 

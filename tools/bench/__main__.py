@@ -12,6 +12,7 @@ from pathlib import Path
 
 from .availability import AVAILABILITY_CASES
 from .cold import COLD_CASES
+from .confirming import CONFIRMING_CASES
 from .cores import CORE_CASES
 from .data_types import collections
 from .full_size import LATENCY_CASES, idle_purge
@@ -51,6 +52,7 @@ CASES: dict[str, Case] = {
     **MIXED_CASES,
     **COLD_CASES,
     **CORE_CASES,
+    **CONFIRMING_CASES,
     **LATENCY_CASES,
     "idle-purge": idle_purge,
     **LARGE_TENANT_CASES,

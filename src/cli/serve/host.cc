@@ -37,6 +37,7 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .cluster = cluster,
           .cores = config.cores.value_or(os::CoreCount()),
           .restless = config.restless,
+          .reads_by_lease = config.reads_by_lease,
           .stopped_at = config.stopped_at};
 }
 

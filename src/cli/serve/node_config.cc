@@ -213,6 +213,13 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
         ->type_name("N")
         ->check(CLI::Range(1, 1024).description(""))
         ->envname("NEAP_CORES");
+    // Saves each read a round trip to the backups. It is off since a machine whose clocks stood
+    // still in a pause then serves old values. Turn it on where hosts are far apart and that can't
+    // happen. See journal/confirmed-reads.md.
+    command
+        .add_option("--reads-by-lease", config.reads_by_lease,
+                    "Trust the clock, and answer reads without asking the backups (default: false)")
+        ->envname("NEAP_READS_BY_LEASE");
     // Lets a short test reach the handovers between threads that only heavy load does; the gain was
     // not measured. It is off since those moves are wasted work. Turn it on in tests, above all
     // under ThreadSanitizer. See journal/cores.md.

@@ -39,6 +39,7 @@ struct NodeConfig {
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> cache_bytes;
   std::optional<std::size_t> cores;
+  bool reads_by_lease = false;
   bool restless = false;
   // Workers.
   std::optional<std::size_t> slots;

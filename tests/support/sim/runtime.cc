@@ -15,14 +15,16 @@ Runtime::Runtime(Timeline& timeline) : timeline_(timeline), random_(timeline.ran
 }
 
 Uptime Runtime::Now() const {
-  const Duration passed = timeline_.now() - marked_at_;
+  const Duration passed = still_since_.value_or(timeline_.now()) - marked_at_;
   return mark_ + passed + Scale(passed, drift_);
 }
 
 Instant Runtime::WallTime() const { return kGenesis + timeline_.now() + clock_error_; }
 
 // Only its differences matter, and it is never zero.
-Duration Runtime::Unadjusted() const { return timeline_.now() + 1s; }
+Duration Runtime::Unadjusted() const {
+  return still_since_.value_or(timeline_.now()) - stood_still_for_ + 1s;
+}
 
 Duration Runtime::Worked() const { return worked_ + Scale(timeline_.now() - loaded_at_, load_); }
 
@@ -55,7 +57,25 @@ void Runtime::TimeLap(Duration rest, Duration work, std::function<void(Duration)
   timeline_.After(rest + work, finish, &threads_);
 }
 
+void Runtime::PauseWithClocks(bool wall_too) {
+  Pause();
+  if (still_since_) return;
+  still_since_ = timeline_.now();
+  stood_still_at_ = Now();
+  wall_still_ = wall_too;
+}
+
+void Runtime::RestartClocks() {
+  if (!still_since_) return;
+  const Duration lost = timeline_.now() - *std::exchange(still_since_, std::nullopt);
+  marked_at_ += lost;
+  stood_still_for_ += lost;
+  if (wall_still_) clock_error_ -= lost;
+  timeline_.PutOffTimers(actor_, lost);
+}
+
 void Runtime::Resume() {
+  RestartClocks();
   timeline_.Resume(threads_);
   if (!working_) timeline_.Resume(actor_);
 }
@@ -72,7 +92,7 @@ void Runtime::Work(Duration length) {
 
 void Runtime::SetDrift(double drift) {
   mark_ = Now();
-  marked_at_ = timeline_.now();
+  marked_at_ = still_since_.value_or(timeline_.now());
   drift_ = drift;
 }
 
@@ -81,6 +101,7 @@ void Runtime::After(Duration delay, Callback callback) {
 }
 
 void Runtime::EndProcess(const Callback& destroy) {
+  RestartClocks();
   ending_ = true;
   destroy();
   timeline_.CancelAll(&actor_);
@@ -91,6 +112,7 @@ void Runtime::EndProcess(const Callback& destroy) {
 }
 
 void Runtime::ResetBootClock() {
+  stood_still_at_.reset();
   mark_ = Uptime(timeline_.random().Between(1s, 100s));
   marked_at_ = timeline_.now();
 }

@@ -1,6 +1,8 @@
 // sim/runtime.h: one machine's event loop and clocks.
 #pragma once
 
+#include <optional>
+
 #include "io/runtime.h"
 #include "sim/timeline.h"
 
@@ -32,7 +34,12 @@ class Runtime final : public io::Runtime {
 
   // Clocks run on during a pause, but nothing else does.
   void Pause() { actor_.paused = threads_.paused = true; }
+  // As a virtual machine may be paused: its clocks stand still too. Unless `wall_too`, the wall
+  // clock is put right as it wakes.
+  void PauseWithClocks(bool wall_too = false);
   void Resume();
+  // What the boot clock read when it last stood still.
+  [[nodiscard]] std::optional<Uptime> stood_still_at() const { return stood_still_at_; }
   [[nodiscard]] bool paused() const { return threads_.paused; }
   // Simulated work takes no time, but for this: one turn of the loop, while other threads run on.
   void Work(Duration length);
@@ -52,6 +59,8 @@ class Runtime final : public io::Runtime {
   void ResetBootClock();
 
  private:
+  void RestartClocks();
+
   Timeline& timeline_;
   Timeline::Actor actor_;
   Timeline::Actor threads_;  // Other than the loop.
@@ -66,6 +75,10 @@ class Runtime final : public io::Runtime {
   // The boot clock read `mark_` at the true time `marked_at_`.
   Uptime mark_;
   Duration marked_at_{};
+  std::optional<Duration> still_since_;  // In true time.
+  std::optional<Uptime> stood_still_at_;
+  Duration stood_still_for_{};  // In all.
+  bool wall_still_ = false;
 };
 
 }  // namespace neap::sim

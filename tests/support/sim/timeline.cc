@@ -19,8 +19,15 @@ Timeline::EventId Timeline::After(Duration delay, Callback callback, Actor* acto
   slot.actor = actor;
   slot.timer = false;
   const EventId event = EventId{slot.generation} << 32 | index;
-  queue_.push({now_ + std::clamp(delay, 0us, Duration::max() - now_), ++events_added_, event});
+  Enqueue(event, now_ + std::clamp(delay, 0us, Duration::max() - now_));
   return event;
+}
+
+void Timeline::Enqueue(EventId event, Duration time) {
+  Slot& slot = *Find(event);
+  slot.time = time;
+  slot.order = ++events_added_;
+  queue_.push({time, slot.order, event});
 }
 
 Timeline::EventId Timeline::SetTimer(Duration delay, Callback callback, Actor& actor) {
@@ -63,8 +70,25 @@ void Timeline::Resume(Actor& actor) {
     const Slot* slot = Find(event);
     if (slot == nullptr) continue;
     const Duration delay = slot->timer ? timers : random_.Between(0us, kWaking);
-    queue_.push({now_ + delay, ++events_added_, event});
+    Enqueue(event, now_ + delay);
   }
+}
+
+void Timeline::PutOffTimers(Actor& actor, Duration by) {
+  std::vector<Due> timers;
+  for (const Slot& slot : slots_) {
+    if (!slot.callback || !slot.timer || slot.actor != &actor) continue;
+    const auto index = static_cast<std::uint32_t>(&slot - slots_.data());
+    timers.push_back({slot.time, slot.order, EventId{slot.generation} << 32 | index});
+  }
+  std::ranges::sort(timers, [](const Due& one, const Due& other) { return other > one; });
+  for (const Due& timer : timers) {
+    Enqueue(timer.event, std::max(now_, timer.time + std::min(by, Duration::max() - timer.time)));
+  }
+  std::erase_if(actor.held, [this](EventId event) {
+    const Slot* slot = Find(event);
+    return slot != nullptr && slot->timer;
+  });
 }
 
 bool Timeline::Step(Duration limit) {
@@ -72,7 +96,7 @@ bool Timeline::Step(Duration limit) {
     const Due due = queue_.top();
     queue_.pop();
     Slot* slot = Find(due.event);
-    if (slot == nullptr) continue;
+    if (slot == nullptr || slot->order != due.order) continue;
     if (slot->actor != nullptr && slot->actor->paused) {
       slot->actor->held.push_back(due.event);
       continue;

@@ -50,6 +50,8 @@ class Timeline {
   void Cancel(EventId event);
   void CancelAll(const Actor* actor);
   void Resume(Actor& actor);
+  // For an actor that is paused, and whose clock has stood still for that long.
+  void PutOffTimers(Actor& actor, Duration by);
 
   // Runs the next event, and then the tasks that it woke. If none is due by `limit`, it moves time
   // on to `limit` and returns false.
@@ -61,6 +63,8 @@ class Timeline {
     Actor* actor = nullptr;
     std::uint32_t generation = 0;
     bool timer = false;
+    Duration time{};
+    std::uint64_t order = 0;  // Of its entry in the queue. Any other entry is out of date.
   };
   struct Due {
     Duration time;
@@ -72,6 +76,7 @@ class Timeline {
     }
   };
 
+  void Enqueue(EventId event, Duration time);
   Slot* Find(EventId event);
   Callback Release(Slot& slot);
 

@@ -180,6 +180,7 @@ Task<> Cluster::RunHost(Node& node) {
                                                .piece_bytes = setup_.piece_bytes,
                                                .cores = setup_.cores,
                                                .restless = true,
+                                               .reads_by_lease = setup_.reads_by_lease,
                                                .given_up = node.given_up,
                                                .stopped_at = copy_runs ? "" : kCopyPeer});
   const Error error = (co_await node.host->Run()).error();

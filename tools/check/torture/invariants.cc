@@ -111,10 +111,16 @@ Result<> Agreement::Check(const Node& host, const replication::Store& store) {
   return {};
 }
 
+bool LeasesAreVoid(const Node& host) {
+  const sim::Runtime& runtime = host.machine.runtime();
+  const std::optional<Uptime> still = runtime.stood_still_at();
+  return still && runtime.Now() < *still + replication::kLease;
+}
+
 Result<> CheckLeases(const Cluster& cluster) {
   std::multimap<DbId, replication::Primary*> primaries;
   for (const Node* host : cluster.hosts()) {
-    if (host->host == nullptr) continue;
+    if (host->host == nullptr || LeasesAreVoid(*host)) continue;
     for (const auto& [id, replica] : host->host->replicas().all()) {
       if (replica->primary() != nullptr) primaries.emplace(id, replica->primary());
     }

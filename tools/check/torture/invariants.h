@@ -25,6 +25,9 @@ class Agreement {
   std::map<std::pair<DbId, NodeName>, LogIndex> compared_through_;
 };
 
+// Whether its clock has stood still within the longest lease. No read then goes by one.
+[[nodiscard]] bool LeasesAreVoid(const Node& host);
+
 // No primary holds a lease once a later one has begun to serve.
 [[nodiscard]] Result<> CheckLeases(const Cluster& cluster);
 

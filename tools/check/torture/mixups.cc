@@ -88,6 +88,9 @@ void Nemesis::StartCopy(Node& host) {
 
   const bool frozen = random_.Chance(0.6);
   if (frozen) host.machine.runtime().Pause();
+  if (frozen && !cluster_.setup().reads_by_lease && random_.Chance(0.5)) {
+    host.machine.runtime().PauseWithClocks();
+  }
   if (!frozen && random_.Chance(0.8)) sim::World::Cut(host.machine, copy_.machine);
   sim::Consensus::Conditions& etcd = host.machine.consensus().conditions();
   if (random_.Chance(0.7)) etcd.watch_lag = {1ms, 8s};

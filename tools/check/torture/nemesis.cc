@@ -181,8 +181,31 @@ void Nemesis::StopGracefully(Node& host) {
 }
 
 void Nemesis::Pause(Node& host) {
-  host.machine.runtime().Pause();
-  Inflict(host.name() + " is paused", [&host] { host.machine.runtime().Resume(); });
+  sim::Runtime& runtime = host.machine.runtime();
+  if (cluster_.setup().reads_by_lease || random_.Chance(0.4)) {
+    runtime.Pause();
+    return Inflict(host.name() + " is paused", [&runtime] { runtime.Resume(); });
+  }
+  // If its wall clock stands still too, that is the one wrong clock, until it is put right.
+  const bool wall_too = !persistent_ && wrong_clock_ == nullptr &&
+                        cluster_.setup().cluster.replicas > 1 && random_.Chance(0.5);
+  if (wall_too) {
+    wrong_clock_ = &host;
+    cluster_.clock_has_stepped = true;
+  }
+  runtime.PauseWithClocks(wall_too);
+  Inflict(
+      fmt::format("{} is paused with {}", host.name(), wall_too ? "both clocks" : "its boot clock"),
+      [&runtime] { runtime.Resume(); });
+  if (wall_too) {
+    Inflict(host.name() + " has yet to put its clock right", [this, &runtime] {
+      runtime.Resume();
+      runtime.SetClockError(0s);
+      wrong_clock_ = nullptr;
+    });
+  }
+  // As a virtual machine takes no packets, its peers' come last when it wakes.
+  if (!persistent_ && random_.Chance(0.5)) CutFromHosts(host);
 }
 
 // For long enough to step aside.

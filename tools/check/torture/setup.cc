@@ -59,6 +59,7 @@ Setup Setup::Draw(Random& random) {
   setup.cores = OneOf<std::size_t>(random, {1, 2, 4});
   setup.two_folder_share = OneOf(random, {0.0, 0.0, 0.5, 1.0});
   setup.tended = random.Chance(0.5);
+  setup.reads_by_lease = random.Chance(0.15);
   return setup;
 }
 

@@ -35,6 +35,7 @@ struct Setup {
   std::size_t cache_bytes = 0;
   std::size_t piece_bytes = 0;  // Small ones have its files paced and cut as large ones are.
   std::size_t cores = 1;  // With more, its connections keep moving between its loop and desks.
+  bool reads_by_lease = false;  // No clock then stands still.
 
   std::size_t clients = 0;
   std::size_t chasers = 0;

@@ -1,6 +1,7 @@
 #include "torture/watchers.h"
 
 #include "base/rare.h"
+#include "torture/invariants.h"
 
 namespace neap::torture {
 namespace {
@@ -58,7 +59,7 @@ Task<Result<>> Watchers::WatchOne(const Tenant& tenant) {
 std::optional<std::uint64_t> Watchers::ServingEpoch(DbId database) const {
   for (Node* node : cluster_.hosts()) {
     const auto* primary = node->host ? node->host->replicas().PrimaryOf(database) : nullptr;
-    if (primary != nullptr && primary->leased()) return primary->epoch();
+    if (primary != nullptr && primary->leased() && !LeasesAreVoid(*node)) return primary->epoch();
   }
   return std::nullopt;
 }

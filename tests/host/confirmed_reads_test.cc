@@ -1,0 +1,149 @@
+// No reply rests on the clock of a machine that may have been paused with it.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "redis/client.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+
+constexpr Duration kLimit = 15s;
+
+class ConfirmedReads : public testing::TestWithParam<Format> {
+ protected:
+  ConfirmedReads() {
+    for (const std::size_t host : {0, 1, 2}) cluster.machine(host).runtime().set_format(GetParam());
+    NEAP_CHECK(world.Run(client.LogIn("acme", "secret", kLimit)));
+    EXPECT_EQ(cluster.Do(0, {"SET", "k", "old"}), "OK");
+    EXPECT_EQ(cluster.Do(0, {"GET", "k"}), "old");
+  }
+
+  // The primary is paused, and another takes over and acknowledges `write`.
+  void DeposeFor(const std::vector<std::string>& write) {
+    primary.PauseWithClocks(/*wall_too=*/true);
+    cluster.CutOff(0);
+    while (cluster.Do(1, {"PING"}) != "PONG" || cluster.Do(1, {"GET", "k"}) != "old") {
+    }
+    ASSERT_THAT(cluster.Do(1, write), AnyOf("OK", "1"));
+  }
+  redis::Reply WakeAndAnswer() {
+    world.RunFor(10ms);
+    primary.Resume();
+    return world.Run(client.Receive(kLimit)).value();
+  }
+  void SetLatencyOfBackups(Duration latency) {
+    for (const std::size_t host : {1, 2}) {
+      cluster.machine(host).network().conditions().latency = {latency, latency};
+    }
+  }
+  Duration TimeARead() {
+    const Duration asked = world.elapsed();
+    EXPECT_EQ(cluster.Do(0, {"GET", "k"}), "old");
+    return world.elapsed() - asked;
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  sim::Runtime& primary = cluster.machine(0).runtime();
+  sim::Machine& outside = world.AddMachine("reader");
+  redis::Client client{outside.runtime(), outside.network(), "host-0:1"};
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, ConfirmedReads,
+                         testing::Values(kOldestLiveFormat, kNewestFormat));
+
+TEST_P(ConfirmedReads, APrimaryWhoseClocksStoodStillServesNoOldValue) {
+  DeposeFor({"SET", "k", "new"});
+  client.Send({"GET", "k"});
+  EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
+}
+
+TEST_P(ConfirmedReads, NorDoesItsScript) {
+  constexpr const char* kScript = "return redis.call('GET', KEYS[1])";
+  // Its first two runs store it.
+  for (int run = 0; run < 2; ++run) ASSERT_EQ(cluster.Do(0, {"EVAL", kScript, "1", "k"}), "old");
+  DeposeFor({"SET", "k", "new"});
+  client.Send({"EVAL", kScript, "1", "k"});
+  EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
+}
+
+TEST_P(ConfirmedReads, NorDoesAConditionFailOnOne) {
+  DeposeFor({"DEL", "k"});
+  client.Send({"SETNX", "k", "mine"});
+  EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
+}
+
+TEST_P(ConfirmedReads, NorIsABlockedClientToldThatNothingCame) {
+  client.Send({"BLPOP", "queue", "0.1"});
+  world.RunFor(80ms);
+  DeposeFor({"RPUSH", "queue", "job"});
+  EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
+}
+
+// The pause is too short for it to be deposed.
+TEST_P(ConfirmedReads, AKeyThatExpiredWhileTheClocksStoodStillIsNotServed) {
+  ASSERT_EQ(cluster.Do(0, {"PEXPIRE", "k", "300"}), "1");
+  primary.PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(700ms);
+  client.Send({"GET", "k"});
+  EXPECT_EQ(WakeAndAnswer().text, "");
+}
+
+TEST_P(ConfirmedReads, NorIsALockGrantedThatHasExpiredAlready) {
+  primary.PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(700ms);
+  client.Send({"SET", "lock", "mine", "PX", "500"});
+  const std::string told = WakeAndAnswer().text;
+  if (told == "OK") {
+    EXPECT_EQ(cluster.Do(0, {"GET", "lock"}), "mine");
+  } else {
+    EXPECT_THAT(told, HasSubstr("outcome unknown"));
+  }
+}
+
+TEST_P(ConfirmedReads, APauseWithClocksThatRunOnFailsNoWrite) {
+  primary.Pause();
+  world.RunFor(700ms);
+  client.Send({"SET", "lock", "mine", "PX", "500"});
+  EXPECT_EQ(WakeAndAnswer().text, "OK");
+}
+
+TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
+  constexpr std::size_t kReaders = 200;
+  std::list<redis::Client> readers;
+  for (std::size_t i = 0; i < kReaders; ++i) {
+    readers.emplace_back(outside.runtime(), outside.network(), "host-0:1");
+    ASSERT_TRUE(world.Run(readers.back().LogIn("acme", "secret", kLimit)));
+  }
+  SetLatencyOfBackups(10ms);
+  const replication::Beat& beats = cluster.replicas(0).context().commons.last_beat;
+  const replication::Beat before = beats;
+  const Duration asked = world.elapsed();
+  for (redis::Client& reader : readers) reader.Send({"GET", "k"});
+  for (redis::Client& reader : readers) ASSERT_EQ(world.Run(reader.Receive(kLimit))->text, "old");
+  EXPECT_LT(beats - before, kReaders / 10);
+  EXPECT_GT(world.elapsed() - asked, 10ms);
+  EXPECT_LT(world.elapsed() - asked, 15ms);
+}
+
+TEST_P(ConfirmedReads, ByLeaseTheyWaitForNone) {
+  Options options = cluster.OptionsOf(0);
+  options.reads_by_lease = true;
+  cluster.machine(0).Kill();
+  cluster.Start(0, options);
+  ASSERT_TRUE(cluster.Settle());
+  SetLatencyOfBackups(20ms);
+  TimeARead();
+  for (int read = 0; read < 10; ++read) {
+    world.RunFor(130ms);
+    EXPECT_LT(TimeARead(), 10ms);
+  }
+}
+
+}  // namespace
+}  // namespace neap::host
