@@ -103,7 +103,10 @@ TEST_F(BadDiskTest, AnEmptiedReplicaIsOutOfSyncUntilItIsFilledAgain) {
 
 TEST_F(BadDiskTest, APrimaryThatCannotReadItsFilesGivesWayAndIsReplaced) {
   rig.machine(0).Kill();
-  rig.Start(0);  // With nothing cached.
+  // Too small for its data, which it may read as it takes the lead.
+  host::Options options = rig.OptionsOf(0);
+  options.cache_bytes = kKiB;
+  rig.Start(0, options);
   ASSERT_TRUE(rig.Settle());
   disk(0).conditions().failing_paths = "files/";
   disk(0).conditions().read_error_chance = 1;
