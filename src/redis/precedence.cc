@@ -20,6 +20,13 @@ constexpr auto kErasing =
 
 // Absent if it can take nothing that anyone has yet to see.
 Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& signature) {
+  const bool harmless = std::ranges::count(kHarmless, signature.name) > 0;
+  if ((harmless || signature.name == "xadd") &&
+      call.transaction.UnseenPuts(call.family, call.key()) > 0) {
+    // If what they have yet to see has expired, a new collection would take its place.
+    const Result<std::optional<engine::Value>> present = co_await call.Get(call.key());
+    if (present && !*present) co_return engine::Removal{};
+  }
   if (signature.name == "xadd" || signature.name == "xtrim") {
     const std::size_t unseen = call.transaction.UnseenPuts(call.family, call.key());
     if (unseen == 0) co_return std::nullopt;
@@ -28,9 +35,7 @@ Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& sign
     if (!spared || *spared >= unseen) co_return std::nullopt;
     co_return engine::Removal{.spared_puts = *spared, .later_puts = true};
   }
-  if (signature.access < Access::kShrink || std::ranges::count(kHarmless, signature.name) > 0) {
-    co_return std::nullopt;
-  }
+  if (signature.access < Access::kShrink || harmless) co_return std::nullopt;
   co_return engine::Removal{.later_puts = std::ranges::count(kErasing, signature.name) > 0};
 }
 

@@ -330,6 +330,28 @@ TEST_F(ExpiredPush, ALaterPushStartsANewList) {
   EXPECT_EQ(client_.Do({"PTTL", "k"}), "-1");
 }
 
+TEST_F(ExpiredPush, ButWaitsUntilTheExpiredOneHasBeenSeen) {
+  struct Case {
+    Command wait, first, second;
+  };
+  for (const auto& [wait, first, second] : std::vector<Case>{
+           {{"BLPOP", "k", "1"}, {"RPUSH", "k", "first"}, {"RPUSH", "k", "second"}},
+           {{"BZPOPMIN", "k", "1"}, {"ZADD", "k", "1", "first"}, {"ZADD", "k", "1", "second"}},
+           {{"XREAD", "BLOCK", "1000", "STREAMS", "k", "$"},
+            {"XADD", "k", "*", "is", "first"},
+            {"XADD", "k", "*", "is", "second"}}}) {
+    Tenant& waiter = Block(wait);
+    Push(first);
+    client_.Send(second);
+    world_.RunFor(20ms);
+    Resume();
+    EXPECT_THAT(waiter.Receive(), HasSubstr("first")) << wait[0];
+    client_.Receive();
+    EXPECT_EQ(client_.Do({"PTTL", "k"}), "-1") << wait[0];
+    client_.Do({"DEL", "k"});
+  }
+}
+
 TEST_F(ExpiredPush, OneOfAnotherTypeIsAsGoodAsNone) {
   Tenant& waiter = Block({"BLPOP", "k", "l", "1"});
   Push({"SADD", "k", "a"});
