@@ -12,7 +12,7 @@ After a refusal the new files are removed. A backup that a restore would refuse 
 | --- | --- |
 | Compare the files' sizes, or the manifests' counts | Deleted keys stay in the files until a rewrite, for up to an interval. One range tombstone hides any number. |
 | Compare the numbers of live keys | A `FLUSHALL` that is followed by a day's new keys would pass. |
-| Judge each family by itself | A small family of locks or jobs would stop every backup. |
+| Judge each family by itself | A small family of locks or jobs would stop every backup. Larger ones now are: see [12.20](12.20-a-backup-after-flushdb.md). |
 | Keep the previous backup too | The second night destroys it, and deleted data would stay twice as long. |
 
 **Tests.** `RepeatedBackup.*`, and `test_the_backup_after_a_mistake_needs_a_yes`. The simulation restored only the newest backup, and had no notion of a mistake.

@@ -15,6 +15,8 @@ it generates one. So it does if a namesake or another restore has a different pa
 
 A drop that a rebuild puts back, or of a database that was set aside, keeps no hash: that copy of the record may be stale.
 
-**Tests.** `CreatingTest.ARestoreTakesTheOriginalsLatestPasswordEvenAfterADrop` and `ARestoreGeneratesAPasswordWhenTheLatestIsNotKnown`. A test had pinned the old behaviour as right.
+**12.23.** The first fix knew a namesake by its phases, which come from the name. But a clone or a restore has its source's, so its namesake was missed, and the old password came back. Names are now compared too.
+
+**Tests.** `CreatingTest.ACopysLastPasswordIsNotRestoredOnceItsNamesakeHasAnother`, `CreatingTest.ARestoreTakesTheOriginalsLatestPasswordEvenAfterADrop` and `ARestoreGeneratesAPasswordWhenTheLatestIsNotKnown`. A test had pinned the old behaviour as right.
 
 **Cost.** A restore of a dropped database lists the catalog. A restore into another cluster needs `--password` to keep its clients' password.

@@ -25,7 +25,8 @@ using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr Duration kChunkLimit = 30s;
-// A repeat that would destroy more than this share of the folder's data asks first.
+// A repeat that would destroy more than this share of the folder's data, or of a family's, asks
+// first.
 constexpr double kMostUnaskedLoss = 0.5;
 
 std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
@@ -62,16 +63,17 @@ Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const Ba
   }
   if (loss && loss->share() <= kMostUnaskedLoss) co_return {};
   const std::string action =
-      loss
-          ? fmt::format(
-                "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of that "
-                "data ({} of {} entries, {} of {}). To keep it, use another folder",
-                FormatTime(earlier.image.time), later.name, 100 * loss->share(), loss->lost.entries,
-                loss->held.entries, FormatSize(loss->lost.bytes), FormatSize(loss->held.bytes))
-          : fmt::format(
-                "destroy the folder's backup of {}, which can't be compared with the new "
-                "one: {}",
-                FormatTime(earlier.image.time), loss.error().message);
+      loss ? fmt::format(
+                 "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of {} "
+                 "({} of {} entries, {} of {}). To keep it, use another folder",
+                 FormatTime(earlier.image.time), later.name, 100 * loss->share(),
+                 loss->family.empty() ? "that data" : fmt::format("its family '{}'", loss->family),
+                 loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
+                 FormatSize(loss->held.bytes))
+           : fmt::format(
+                 "destroy the folder's backup of {}, which can't be compared with the new "
+                 "one: {}",
+                 FormatTime(earlier.image.time), loss.error().message);
   if (!ask) co_return Fail(ErrorKind::kInvalid, "this would {}", action);
   co_return ask(action);
 }
@@ -285,14 +287,15 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
 }
 
 // Whether a database that took over from the dropped one, by its name or from its backups, has had
-// another password since. Both kinds have its phases. So have its clones, which take over nothing.
+// another password since. A restore has its phases. So have its clones, which take over nothing.
 Task<Result<bool>> HeirHasOtherPassword(Cluster& cluster, const Database& dropped) {
   catalog::Catalog& catalog = cluster.catalog();
   NEAP_CO_LET(const auto all, co_await cluster.Persevere([&] { return catalog.List(); }));
   const auto last = catalog::LatestPassword(dropped.passwords);
   for (const Database& kin : all) {
-    if (kin.settings.identity.phase_seed != dropped.settings.identity.phase_seed ||
-        catalog::LatestPassword(kin.passwords) == last ||
+    const bool related = kin.name == dropped.name ||
+                         kin.settings.identity.phase_seed == dropped.settings.identity.phase_seed;
+    if (!related || catalog::LatestPassword(kin.passwords) == last ||
         std::ranges::count(dropped.predecessors, kin.id) > 0)
       continue;
     NEAP_CO_LET(const auto source,
@@ -365,13 +368,18 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
           FormatTime(earlier->image.TimeOfDay()));
     }
   }
-  const catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
-                             cluster.runtime().WallTime()};
-  NEAP_CO_TRY(
-      co_await cluster.Persevere([&] { return NoteBackup(cluster.catalog().consensus(), note); }));
+  // Until the earlier backup has gone, a later date would hide that it has what was deleted since.
+  catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
+                       earlier ? earlier->image.time : cluster.runtime().WallTime()};
+  const auto store_note = [&] { return NoteBackup(cluster.catalog().consensus(), note); };
+  NEAP_CO_TRY(co_await cluster.Persevere(store_note));
   NEAP_CO_TRY(co_await backup.SetOwner(record.id));
   Download download(cluster, backup, record.id);
-  co_return co_await download.Run(earlier, ask);
+  NEAP_CO_LET(const BackupSummary summary, co_await download.Run(earlier, ask));
+  note.begun = summary.moment;
+  // The backup is made, and purges name its folder, whether or not the catalog still answers.
+  if (earlier) (void)co_await cluster.Persevere(store_note);
+  co_return summary;
 }
 
 Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& folder,

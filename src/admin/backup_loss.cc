@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kCacheBytes = 16 * kMiB;
 constexpr std::uint64_t kEntriesPerReport = 4096;
+// A family with less of both is not judged by itself: a few locks or jobs would stop every backup.
+constexpr Weight kLeastJudgedAlone{.entries = 1000, .bytes = kMiB};
 
 using Runs = std::vector<std::shared_ptr<table::Run>>;
 using Members = std::map<engine::CollectionId, Weight>;
@@ -152,9 +154,11 @@ Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
   Reading reading{cluster, folder, std::chrono::floor<std::chrono::milliseconds>(later.image.time)};
   NEAP_CO_LET(const Members members_before, co_await WeighMembers(reading, earlier));
   NEAP_CO_LET(const Members members_after, co_await WeighMembers(reading, later));
-  BackupLoss loss;
+  BackupLoss whole;
+  BackupLoss worst;
   for (FamilyIndex family = 0; family < earlier.settings.all_families(); ++family) {
     if (family == earlier.settings.hidden_family()) continue;
+    BackupLoss loss{.family = std::string(earlier.settings.FamilyName(family))};
     LiveKeys before(reading, earlier.image.manifest, family);
     LiveKeys after(reading, later.image.manifest, family);
     NEAP_CO_LET(const table::Entry* kept, co_await after.Next());
@@ -169,8 +173,13 @@ Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
       loss.held += held;
       loss.lost += Shrinkage(held, stays ? Weigh(*kept, members_after) : Weight{});
     }
+    whole.held += loss.held;
+    whole.lost += loss.lost;
+    const bool small =
+        loss.held.entries < kLeastJudgedAlone.entries && loss.held.bytes < kLeastJudgedAlone.bytes;
+    if (!small && loss.share() > worst.share()) worst = loss;
   }
-  co_return loss;
+  co_return worst.share() > whole.share() ? worst : whole;
 }
 
 }  // namespace neap::admin

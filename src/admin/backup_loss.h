@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "admin/backup_folder.h"
 #include "admin/cluster.h"
@@ -21,11 +22,13 @@ struct BackupLoss {
   // By the measure that gives more. From 0 to 1.
   [[nodiscard]] double share() const;
 
-  Weight held;  // By the earlier backup, less what has expired since.
-  Weight lost;  // Of that: keys that are gone, and what the others have shrunk by.
+  std::string family;  // Empty for the whole database.
+  Weight held;         // By the earlier backup, less what has expired since.
+  Weight lost;         // Of that: keys that are gone, and what the others have shrunk by.
 };
 
-// The folder has the files of both. kDamaged if one of them is missing or can't be read.
+// That of the whole database, or of one family that is not small if its share is greater. The
+// folder has the files of both. kDamaged if one of them is missing or can't be read.
 Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
                                      const BackupIndex& earlier, const BackupIndex& later);
 

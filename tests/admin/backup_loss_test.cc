@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/settings.h"
+#include "catalog/backups.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -74,6 +75,41 @@ TEST_F(RepeatedBackup, CountsTheMembersOfACollectionWithItsKey) {
   ASSERT_EQ(Refusal(), "");
   Each(1, 2500, "redis.call('HDEL', 'hash', i)");
   EXPECT_THAT(Refusal(), HasSubstr("has since lost"));
+}
+
+TEST_F(RepeatedBackup, JudgesAFamilyByItselfUnlessItIsSmall) {
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"accounts", "locks"}}));
+  const auto in = [&](const std::string& family, const std::string& statement) {
+    const auto names = rig.Record().settings.families;
+    const auto number = std::ranges::find(names, family) - names.begin();
+    return fmt::format("redis.call('SELECT', {}) {}", number, statement);
+  };
+  Set(1, 5000);
+  Each(1, 1000, in("accounts", "redis.call('SET', i, i)"));
+  Each(1, 999, in("locks", "redis.call('SET', i, i)"));
+  ASSERT_EQ(Refusal(), "");
+  Each(1, 1, in("locks", "redis.call('FLUSHDB')"));
+  EXPECT_EQ(Refusal(), "");
+  Each(1, 1, in("accounts", "redis.call('FLUSHDB')"));
+  EXPECT_THAT(Refusal(), HasSubstr("lost 100% of its family 'accounts' (1000 of 1000 entries"));
+}
+
+TEST_F(RepeatedBackup, IsDatedByTheOneThatItsFolderHolds) {
+  const auto dated = [&] {
+    return rig.Must(catalog::ListBackups(rig.admin().catalog().consensus(), {})).at(0).begun;
+  };
+  rig.Fill(0, 20, "first");
+  ASSERT_EQ(Refusal(), "");
+  rig.world().RunFor(1min);
+  const Instant deleted = rig.world().WallTime();
+  ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
+  rig.world().RunFor(1min);
+  ASSERT_NE(Refusal(), "");
+  EXPECT_LT(dated(), deleted);
+
+  const auto agree = [](std::string_view) { return Result<>(); };
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk(), "a folder", agree));
+  EXPECT_GT(dated(), deleted);
 }
 
 TEST_F(RepeatedBackup, DoesNotAskAboutOverwrittenOrExpiredKeys) {

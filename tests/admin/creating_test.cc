@@ -137,6 +137,19 @@ TEST_F(CreatingTest, ARestoreGeneratesAPasswordWhenTheLatestIsNotKnown) {
   expect_generated("stranger");
 }
 
+TEST_F(CreatingTest, ACopysLastPasswordIsNotRestoredOnceItsNamesakeHasAnother) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  const Created copy = rig.Must(RestoreAs("copy"));
+  io::Disk& folder = rig.world().AddMachine("shelf").disk();
+  rig.Must(BackUp(rig.admin(), "copy", folder));
+  rig.Must(DropDatabase(rig.admin(), copy.record.id));
+  Create({"copy"});
+  const auto changed = MakePassword("changed", rig.world().random())->hash;
+  rig.Must(ChangeDatabase(rig.admin(), "copy", {.password = changed}));
+  EXPECT_EQ(rig.Must(Restore(rig.admin(), "back", folder, {})).password_from,
+            PasswordFrom::kGenerated);
+}
+
 TEST_F(CreatingTest, ARestoreThatWasCutOffTakesThePasswordOfItsRepeat) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   CutOff(RestoreAs("back", "first"), "back");
