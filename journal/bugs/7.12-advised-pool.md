@@ -96,7 +96,7 @@ The test for a job's chance should ask about the deadline as well. That has not 
 Three causes were left, and each had its own cure. Figures are from `retention_test.cc`'s tenant, where 12.5 s is allowed.
 
 **A run was dated by its oldest write.** But a run holds only the latest value of each key. Unless it has a tombstone, all of it was alive at its newest write, so it is clean from then. The same goes for a merge's output.
-A run now leaves in time whenever its keys live for an interval or less, however many writes it spans. On 1.2 times the load, lives of 0.85 (seed 19), 0.95 and 1 went from 26 to 100 s late to under 1 s, with no rewrite at all.
+A run now leaves in time whenever its keys live for an interval or less, however many writes it spans. On 1.2 times the load, lives of 0.85 (seed 19), 0.95 and 1 are now under 1 s late. A life of 1 had been 26 to 75 s late.
 A run may leave a quarter of the allowed lateness after its deadline, since a life of exactly one interval is a common choice.
 
 **Jobs were withheld by a guess.** `AwaitAChance` and `HasNoChance` are gone. One function, `PurgedByExpiry`, says how far a slice will get with no job. If that is all the way, it starts none that would hold a run back. Otherwise it is an ordinary slice, and nothing is withheld.
