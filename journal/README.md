@@ -108,4 +108,5 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Long sweeps](long-sweeps.md) | Trace every failing seed to its cause | Six faults in reports and repair that 100 seeds never met |
 | [The checker](linearizability-checker.md) | One search for every kind of key | 180,000 operations checked in a second |
 | [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
+| [Folders, receipts and the migration](checks-of-format-4-folders.md) | A second reader aims at where features meet | Four faults in the log that is set aside |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |

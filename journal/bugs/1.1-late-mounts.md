@@ -59,4 +59,4 @@ their old values lie in the same segments. That is said, and deleting the two fo
 **Tests.** `tests/admin/incomplete_folder_test.cc`, and `test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it`, which follows the manual and reads the keys back.
 The simulation missed it because a file that it takes away never arrives later.
 
-**What remains.** Version 0.3 does not know the two folders. If a host goes back to it while they have files, its purges miss those until they are deleted, or the host is upgraded again.
+**What it broke.** See [12.40 to 12.43](12.40-a-log-that-is-set-aside.md).

@@ -7,6 +7,7 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "log/bar.h"
 #include "log/log.h"
 
 namespace neap::log {
@@ -62,8 +63,12 @@ class Log::Recovery final : BatchVisitor {
     std::vector<io::FolderEntry> small;
     std::vector<io::FolderEntry> singly;
     for (const io::FolderEntry& entry : entries) {
-      if (files::ParseName<1>(entry.name))
+      if (!files::ParseName<1>(entry.name)) continue;
+      if (OwnerOf(entry) == kBar) {
+        barred_ = true;
+      } else {
         (entry.size_bytes <= kSmallBytes ? small : singly).push_back(entry);
+      }
     }
     const std::size_t reads = (small.size() + kSmallPerRead - 1) / kSmallPerRead;
     NEAP_CO_TRY(co_await ForEach(reads, kReadsAtOnce, [&](std::size_t i) {
@@ -133,8 +138,11 @@ class Log::Recovery final : BatchVisitor {
 
   Task<Result<>> OnRead(const FoundSegments& found) override {
     NEAP_CO_TRY(co_await log_.set_aside_.Open());
-    if (!found.lost && found.next_lsn > checkpointed_ && broken_.empty()) co_return {};
-    co_return co_await log_.set_aside_.AddAll();
+    if (found.lost || found.next_lsn <= checkpointed_ || !broken_.empty())
+      co_return co_await log_.set_aside_.AddAll();
+    // An operator or a crash has left only the bar.
+    if (barred_ && !log_.set_aside_.any()) co_return co_await log_.set_aside_.Remove();
+    co_return {};
   }
 
   void OnSegmentRead() override { ++context_.read_at_open; }
@@ -224,6 +232,7 @@ class Log::Recovery final : BatchVisitor {
   Lsn checkpointed_ = 0;    // The latest record that any checkpoint stands for.
   std::set<DbId> damaged_;  // Their checkpoints are.
   std::set<DbId> broken_;   // No more of their records can be replayed.
+  bool barred_ = false;
 };
 
 Task<Result<>> Log::Open() {

@@ -8,6 +8,7 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "log/bar.h"
 #include "log/log_format.h"
 
 namespace neap::log {
@@ -39,6 +40,25 @@ Task<Result<>> SyncIfThere(io::Disk& disk, std::string folder) {
   co_return !synced && synced.error().kind == ErrorKind::kNotFound ? Result<>() : synced;
 }
 
+Task<Result<>> PutBar(io::Disk& disk) {
+  const Bytes bar(EncodeCheckpoint(Format::kV4, {kBar}, ""));
+  NEAP_CO_TRY(co_await files::ReplaceFile(disk, CheckpointPath(kBar), bar, io::Lane::kCold));
+  co_return co_await disk.SyncFolder(kCheckpointFolder);
+}
+
+// One that a crash brings back is removed by the next start.
+Task<Result<>> RemoveBar(io::Disk& disk) {
+  return files::RemoveIfThere(disk, CheckpointPath(kBar));
+}
+
+// Some file systems have no hard links.
+Task<Result<>> LinkOrCopy(io::Disk& disk, std::string from, std::string to) {
+  if (co_await disk.Link(from, to)) co_return {};
+  std::vector<Result<std::string>> read = co_await disk.ReadFiles(std::vector(1, from));
+  NEAP_CO_LET(std::string bytes, std::move(read.front()));
+  co_return co_await files::ReplaceFile(disk, to, Bytes(std::move(bytes)), io::Lane::kCold);
+}
+
 }  // namespace
 
 Task<Result<std::size_t>> SetAside::Count() {
@@ -64,16 +84,19 @@ Task<Result<>> SetAside::Open() {
 
 Task<Result<>> SetAside::AddAll() {
   Rare<"log: incomplete files were set aside">();
+  NEAP_CO_TRY(co_await PutBar(disk_));
+  any_ = true;
   for (const std::string_view folder : kFolders) {
     const std::string aside = AsideOf(folder);
     NEAP_CO_LET(const Entries found, co_await ListIfThere(disk_, std::string(folder)));
     if (found.empty()) continue;
-    any_ = true;
     NEAP_CO_TRY(co_await disk_.CreateFolder(aside));
     NEAP_CO_LET(const Entries taken, co_await disk_.List(aside));
     for (const io::FolderEntry& file : found) {
-      NEAP_CO_TRY(co_await disk_.Link(fmt::format("{}/{}", folder, file.name),
-                                      fmt::format("{}/{}", aside, FreeName(taken, file.name))));
+      const std::string path = fmt::format("{}/{}", folder, file.name);
+      if (path == CheckpointPath(kBar)) continue;
+      const std::string to = fmt::format("{}/{}", aside, FreeName(taken, file.name));
+      NEAP_CO_TRY(co_await LinkOrCopy(disk_, path, to));
     }
     NEAP_CO_TRY(co_await disk_.SyncFolder(aside));
     spdlog::warn("the files in {} are kept in {}, until every replica has been made whole", folder,
@@ -93,6 +116,7 @@ Task<Result<>> SetAside::Remove() {
     }
     NEAP_CO_TRY(co_await SyncIfThere(disk_, aside));
   }
+  NEAP_CO_TRY(co_await RemoveBar(disk_));
   any_ = false;
   co_return {};
 }

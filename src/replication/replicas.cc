@@ -185,16 +185,18 @@ catalog::Load Replicas::load() const {
   return sum;
 }
 
-// By the room that each of its replicas would have to grow in.
+// By the room that each of its replicas would have to grow in. But one that the first listing
+// names, and that no folder showed, may lie in a log that was set aside, and must answer for that.
 Context& Replicas::ChooseFolder() {
-  const auto merit = [](const Shelf& shelf) {
+  const auto merit = [this](const Shelf& shelf) {
     const Context& folder = shelf.context();
     const Condition& condition = folder.condition;
     const bool ailing =
         folder.stalled() || condition.failing || condition.disk_low || condition.slow;
     const double room =
         1 + static_cast<double>(files::HeadroomBytes(folder.files.errands().space()));
-    return std::tuple(!shelf.opened(), folder.takes_replicas, !ailing,
+    const bool may_have_it = !listed_ && folder.log.set_aside().any();
+    return std::tuple(!shelf.opened(), folder.takes_replicas, may_have_it, !ailing,
                       room / static_cast<double>(1 + folder.load.replicas));
   };
   return std::ranges::max_element(shelves_, {}, merit)->context();

@@ -2,14 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <set>
 
 #include "replication/replicas.h"
+#include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
 
 constexpr Duration kSetAsidePause = 500ms;
+
+std::set<DbId> IdsOf(const std::vector<Replica*>& replicas) {
+  std::set<DbId> ids;
+  for (const Replica* replica : replicas) ids.insert(replica->store().id());
+  return ids;
+}
 
 }  // namespace
 
@@ -56,13 +63,32 @@ Task<Result<>> Shelf::FindFiles() {
 // Each replica has then caught up with a peer, been let lead by `db accept-loss`, or been erased.
 Task<> Shelf::RemoveSetAsideOnceReplaced() {
   log::SetAside& set_aside = log_->set_aside();
-  const auto awaits = [](const Replica* replica) { return replica->store().awaits_replacement(); };
+  const Uptime opened = context_.runtime.Now();
+  const std::set<DbId> found = IdsOf(replicas_.AllIn(context_));
+  while (!replicas_.listed()) co_await io::Sleep(context_.runtime, kTick);
+  const std::set<DbId> listed = IdsOf(replicas_.AllIn(context_));
   while (set_aside.any()) {
     co_await io::Sleep(context_.runtime, kSetAsidePause);
     if (context_.failure) co_return;
-    const bool needed =
-        !replicas_.listed() || std::ranges::any_of(replicas_.AllIn(context_), awaits);
-    if (needed && !co_await set_aside.Vanished()) continue;
+    bool awaited = false;
+    bool overdue = false;
+    for (const Replica* replica : replicas_.AllIn(context_)) {
+      const Store& store = replica->store();
+      if (!listed.contains(store.id())) continue;
+      // All that the folder had of one that was not found may be in a segment that can't be read.
+      if (found.contains(store.id()) ? store.awaits_replacement()
+                                     : store.member() && !store.sound()) {
+        awaited = true;
+      } else if (const Duration interval = replica->record().settings.interval; interval > 0s) {
+        // Its old values may be there too. They stay no longer than they could in any segment.
+        overdue |= context_.runtime.Now() - opened > interval / 4;
+      }
+    }
+    if (awaited && !overdue && !co_await set_aside.Vanished()) continue;
+    if (awaited && overdue) {
+      spdlog::warn(
+          "removing the log that was set aside, so that other databases are purged on time");
+    }
     if (const Result<> removed = co_await set_aside.Remove(); !removed) {
       spdlog::warn("cannot remove the log that was set aside yet: {}", removed.error().message);
     }

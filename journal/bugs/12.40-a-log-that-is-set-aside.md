@@ -1,0 +1,34 @@
+# 12.40 to 12.43: a log that is set aside
+
+The fix for [1.1](1.1-late-mounts.md) keeps a log that a start found incomplete. A second reader found four faults in it, before any release had it.
+
+| bug | how it showed | fix |
+| --- | --- | --- |
+| 12.40 | One flipped bit in a lone replica's checkpoint kept its neighbours' deleted values on disk for as long as nobody ran `accept-loss`. Version 0.3 purged them on time | The files go once a replica that does not need them has waited for a quarter of its interval, which is as long as any segment may stay |
+| 12.41 | A database with no file and no checkpoint, whose segment could not be read, was not found at the start. So its only copy was removed within a second. With several folders its new replica could land in another, which did not answer for those bytes | A replica that the first listing names, and that no folder showed, is put in the folder with such a log. That waits for it like any other |
+| 12.42 | A host that went back to 0.3 kept the files for good, and its purges said "every copy" | A checkpoint of format 4 lies beside them, at which 0.3 stops (`log/bar.h`) |
+| 12.43 | On a file system without hard links, a damaged log failed every start | The files are copied instead |
+
+## 12.40 sets two promises against each other
+
+| option | why not |
+| --- | --- |
+| keep the files, and say why purges wait | One tenant's fault puts off another's deadline without limit |
+| keep only the waiting database's records | A damaged segment can't be divided by database, and the rest could not be put together into a folder again |
+| set nothing aside if the bytes are wrong rather than missing | A file that is half copied has a wrong checksum too |
+| **a limit, only if some neighbour has gone on** | chosen |
+
+Once a neighbour has gone on, putting the folder together again would undo its writes, so the files are worth less. The manual now says so. If every replica in the folder waits,
+as after most interrupted moves of a lone host, the files stay for good. The limit is 42 hours by default, and counts from the host's start, so no wrong clock can shorten it.
+
+## 12.42
+
+Setting files aside only at format 4 would have left bug 1.1 open until `upgrade --finish`, and for a folder whose label has yet to arrive. A step in the manual would have left the claim false for whoever missed it.
+
+## What remains
+
+- If two folders of one host set their logs aside at once, a database that neither showed answers for only one of them.
+- Nor does a database answer for one if it had left the host, and the disk has gone back to before that, and only an unreadable segment has it.
+- Without hard links, a start on a damaged log needs room for a copy of it.
+
+**Tests.** `tests/admin/set_aside_log_test.cc`, and `test_the_last_release_refuses_a_folder_whose_log_is_set_aside`. The simulation missed these because each of its damaged replicas soon has a peer to catch up from, and its disks all have hard links.

@@ -1,0 +1,226 @@
+// What a log that was set aside may cost: its neighbours' purges, a full disk, or a start.
+#include <gmock/gmock.h>
+
+#include "log/set_aside.h"
+#include "tests/admin/rig.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+void WantOneReplica(Rig& rig) {
+  rig.Must(rig.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
+    settings.replicas = 1;
+    return Result<>();
+  }));
+}
+
+// Host 0 has the only replica of acme, and no other host could take it.
+class SetAsideLog : public testing::Test {
+ protected:
+  static constexpr Duration kInterval = 40s;
+
+  SetAsideLog() {
+    WantOneReplica(rig);
+    rig.Change([](catalog::Database& record) {
+      record.settings.interval = kInterval;
+      record.wanted = {"host-0"};
+    });
+    EXPECT_TRUE(world.RunUntil([&] { return rig.Record().holders.size() == 1; }, 1min));
+    for (std::size_t host = 1; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+    world.RunFor(15s);
+    rig.Fill(0, 20, "first");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", true));
+  }
+
+  void AddNeighbour(Duration interval) {
+    catalog::Database model = rig.Record();
+    model.settings.interval = interval;
+    rig.Must(rig.admin().catalog().Create({.id = DbId{2},
+                                           .name = "neighbour",
+                                           .created = world.WallTime(),
+                                           .settings = model.settings,
+                                           .passwords = model.passwords,
+                                           .wanted = {"host-0"}}));
+    world.RunFor(2s);
+    rig.Use("neighbour");
+    rig.Fill(0, 20, "private");
+  }
+  void RestartWithADamagedCheckpoint() {
+    machine.LosePower();
+    disk.FlipBit(log::CheckpointPath(Rig::kDb), 30);
+    rig.Start(0);
+    world.RunFor(3s);
+  }
+  [[nodiscard]] bool HasSetAside() const {
+    return std::ranges::any_of(disk.Paths(), [](const std::string& path) {
+      return path.find("-set-aside/") != std::string::npos;
+    });
+  }
+
+  Rig rig;
+  sim::World& world = rig.world();
+  sim::Machine& machine = rig.machine(0);
+  sim::Disk& disk = machine.disk();
+};
+
+TEST_F(SetAsideLog, ANeighbourThatServesIsPurgedOnTime) {
+  AddNeighbour(kInterval);
+  RestartWithADamagedCheckpoint();
+  rig.Fill(0, 20, "later");
+  ASSERT_TRUE(HasSetAside());
+  world.RunFor(kInterval + (kInterval / 20) + 5s);
+  EXPECT_THAT(rig.Search("private-"), IsEmpty());
+}
+
+TEST_F(SetAsideLog, WithNoSuchNeighbourItIsKeptForGood) {
+  AddNeighbour(kInterval);
+  machine.LosePower();
+  disk.RemoveAll("log/");
+  rig.Start(0);
+  world.RunFor(3 * kInterval);
+  EXPECT_TRUE(HasSetAside());
+}
+
+// The database has no file and no checkpoint yet, and the head of its segment is damaged.
+class UnreadableSegment : public testing::TestWithParam<std::vector<std::size_t>> {
+ protected:
+  UnreadableSegment() {
+    WantOneReplica(rig);
+    rig.machine(4).Kill();
+    rig.Start(4, rig.OptionsOf(4), GetParam());
+    world.RunFor(15s);
+    const catalog::Database model = rig.Record();
+    lone.settings = model.settings;
+    lone.settings.interval = 1h;
+    lone.passwords = model.passwords;
+    rig.Must(rig.admin().catalog().Create(lone));
+    world.RunFor(2s);
+    rig.Use("lone");
+    rig.Fill(4, 20, "private");
+    rig.machine(4).LosePower();
+    for (const std::size_t number : GetParam()) {
+      sim::Disk& disk = rig.machine(4).disk(number);
+      for (const std::string& path : disk.Search("private-")) {
+        EXPECT_THAT(path, testing::StartsWith("log/"));
+        disk.FlipBit(path, 1);
+        disk.conditions().capacity_bytes /= 2;  // So that a new replica would go elsewhere.
+      }
+    }
+    rig.Start(4, rig.OptionsOf(4), GetParam());
+  }
+
+  Rig rig;
+  sim::World& world = rig.world();
+  catalog::Database lone{
+      .id = DbId{2}, .name = "lone", .created = world.WallTime(), .wanted = {"host-4"}};
+};
+
+TEST_P(UnreadableSegment, IsKeptForTheReplicaThatOnlyItHasUntilThatIsDropped) {
+  const auto copies = [&] {
+    std::size_t found = 0;
+    for (const std::size_t number : GetParam())
+      found += rig.machine(4).disk(number).Search("private-").size();
+    return found;
+  };
+  world.RunFor(20s);
+  EXPECT_GT(copies(), 0);
+  EXPECT_THAT(rig.Show("lone").WhyNotPurged(world.WallTime()),
+              HasSubstr("host-4 found its log incomplete"));
+  EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), lone.id)).record.holders, IsEmpty());
+  EXPECT_EQ(copies(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Folders, UnreadableSegment,
+                         testing::Values(std::vector<std::size_t>{0},
+                                         std::vector<std::size_t>{0, 1}));
+
+// Version 0.3 would read every checkpoint, and never look at what is set aside.
+TEST_F(SetAsideLog, ACheckpointOfFormat4KeepsEarlierReleasesOutMeanwhile) {
+  const std::string bar = log::CheckpointPath(DbId{UINT64_MAX});
+  RestartWithADamagedCheckpoint();
+  ASSERT_THAT(disk.Paths(), testing::Contains(bar));
+  machine.LosePower();
+  rig.Start(0);
+  world.RunFor(3s);
+  EXPECT_EQ(rig.replicas(0).ids(), std::vector{Rig::kDb});
+  ASSERT_THAT(disk.Paths(), testing::Contains(bar));
+
+  machine.Kill();
+  for (const char* folder : {"log-set-aside", "checkpoints-set-aside"}) disk.RemoveAll(folder);
+  rig.Start(0);
+  world.RunFor(3s);
+  EXPECT_THAT(disk.Paths(), Not(testing::Contains(bar)));
+}
+
+class DiskWithoutLinks final : public io::Disk {
+ public:
+  using Opened = Task<Result<std::shared_ptr<io::File>>>;
+
+  explicit DiskWithoutLinks(io::Disk& disk) : disk_(disk) {}
+
+  Task<Result<>> Link(std::string /*from*/, std::string /*to*/) override {
+    co_return Fail(ErrorKind::kSystem, "Operation not permitted");
+  }
+  Opened Create(std::string path) override { return disk_.Create(path); }
+  Opened Open(std::string path) override { return disk_.Open(path); }
+  Opened Edit(std::string path) override { return disk_.Edit(path); }
+  Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
+    return disk_.ReadFiles(paths);
+  }
+  Task<Result<>> Rename(std::string from, std::string to) override {
+    return disk_.Rename(from, to);
+  }
+  Task<Result<>> Remove(std::string path) override { return disk_.Remove(path); }
+  Task<Result<>> CreateFolder(std::string path) override { return disk_.CreateFolder(path); }
+  Task<Result<>> SyncFolder(std::string path) override { return disk_.SyncFolder(path); }
+  Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
+    return disk_.List(path);
+  }
+  Task<Result<io::DiskSpace>> Space() override { return disk_.Space(); }
+  Task<Result<>> CheckInPlace() override { return disk_.CheckInPlace(); }
+  [[nodiscard]] Oldest OldestCalls() const override { return disk_.OldestCalls(); }
+
+ private:
+  io::Disk& disk_;
+};
+
+TEST_F(SetAsideLog, WithoutHardLinksTheFilesAreCopied) {
+  machine.LosePower();
+  const sim::Disk::Image found = disk.TakeImage();
+  auto& without_links = machine.Start<DiskWithoutLinks>(disk);
+  log::SetAside set_aside(without_links);
+  rig.Must(set_aside.AddAll());
+  const sim::Disk::Image after = disk.TakeImage();
+  for (const auto& [path, bytes] : found.files) {
+    if (!path.starts_with("log/") && !path.starts_with("checkpoints/")) continue;
+    const std::string aside = std::string(path).insert(path.find('/'), "-set-aside");
+    EXPECT_TRUE(after.files.contains(aside) && after.files.at(aside) == bytes) << aside;
+  }
+}
+
+// The old segments take room that would otherwise have been freed.
+TEST(SetAsideLogOnAFullDisk, ItsReplicaCatchesUpAllTheSame) {
+  host::Cluster cluster;
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 1h; });
+  sim::Disk& disk = cluster.machine(2).disk();
+  const auto set = [&](int key) {
+    return cluster.Do(0, {"SET", fmt::format("key-{}", key), fmt::format("{:010000}", key)});
+  };
+  for (int key = 0; key < 300; ++key) ASSERT_EQ(set(key), "OK");
+  cluster.machine(2).LosePower();
+  disk.conditions().capacity_bytes = disk.UsedBytes();
+  disk.FlipBit(disk.Search("key-0").at(0), 1);
+  cluster.Start(2);
+  cluster.world().RunFor(1min);
+  EXPECT_EQ(cluster.exit(2), "");
+  EXPECT_EQ(cluster.InSync().size(), 3);
+  EXPECT_TRUE(cluster.replica(2).store().sound());
+  EXPECT_THAT(disk.Paths(), testing::Each(Not(HasSubstr("-set-aside"))));
+}
+
+}  // namespace
+}  // namespace neap::admin
