@@ -34,7 +34,7 @@ The salvage of an unchecked slice (1.4) was read, and not run on real processes.
 | test | verdict |
 | --- | --- |
 | `OldDiskClaims`, for 4.1 | Justified. It was expected to fail, and now shows that the host is named and that no purge ends. The figure of a silent holder is a documented limit |
-| `OldFolderClaims`, for 9.20 | Justified for the receipt, and exact about its clause. But `purged_through` still passes over such a folder, and no test now records that |
+| `OldFolderClaims`, for 9.20 | Justified for the receipt, and exact about its clause. `purged_through` still passes over such a folder, as in 0.3, and the promises say so again |
 | the start in the middle of a move | Stricter. It was allowed to fail, and now checks every byte that had arrived, and reads the keys back |
 | `Blame.DoctorTellsOfADatabaseThatDoesNotFlush` | As strict. The old one let the fault end by itself, and the check is unchanged |
 | `GlanceTest.AFieldIsRead…` | As strict. A desk may pass on any one read, so one proved little. If no field were read there it still fails, and it now checks ten walks |
