@@ -140,9 +140,14 @@ bool PrimaryClock::Unsettled() {
   return time_ && Quorum(store_.record()) > 1 && (JustSteppedBack() || JustGrewVague());
 }
 
-// An answer that waited out a pause tells a peer's clock only to within that pause.
+// An answer that waited out a pause tells a peer's clock only to within that pause. On a link that
+// is always slow, the next would be no better.
 bool PrimaryClock::JustGrewVague() {
-  if (time_->Lag(Peek()) <= clock::kLeastStep - clock::kLeeway) {
+  Duration usual = clock::kLeastStep;
+  for (const Follower& follower : followers_) {
+    if (follower.required) usual = std::max(usual, follower.link().lease());
+  }
+  if (time_->Lag(Peek()) <= usual - clock::kLeeway) {
     vague_since_.reset();
     return false;
   }
