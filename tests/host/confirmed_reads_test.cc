@@ -100,6 +100,7 @@ TEST_P(ConfirmedReads, NorIsALockGrantedThatHasExpiredAlready) {
   client.Send({"SET", "lock", "mine", "PX", "500"});
   const std::string told = WakeAndAnswer().text;
   if (told == "OK") {
+    world.RunFor(320ms);  // For the next heartbeat.
     EXPECT_EQ(cluster.Do(0, {"GET", "lock"}), "mine");
   } else {
     EXPECT_THAT(told, HasSubstr("outcome unknown"));

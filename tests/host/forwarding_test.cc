@@ -73,7 +73,8 @@ TEST_P(Fencing, AWriteThatWasGivenUpOnDoesNotUndoTheNext) {
   EXPECT_EQ(Do({"GET", "k"}), "2");
 }
 
-// By its own clock the write is in time, whichever of the two it takes up first.
+// The write, or the answer to the call about it, is held up until after the next. By the primary's
+// clock it is in time.
 TEST_P(Fencing, NorDoesOneWhosePrimarysClocksStoodStill) {
   sim::Machine& primary = cluster_.machine(0);
   sim::Network& forwarder = cluster_.machine(kForwarder).network();
@@ -85,14 +86,20 @@ TEST_P(Fencing, NorDoesOneWhosePrimarysClocksStoodStill) {
     ASSERT_EQ(Do({"SET", "k", "first"}), "OK");
     connection_.Send({"SET", "k", "late"});
     world_.RunFor(offset);
-    primary.runtime().PauseWithClocks();
-    world_.RunFor(5ms);
-    primary.network().OrphanConnectionsWith(forwarder);
+    primary.runtime().PauseWithClocks(/*wall_too=*/true);
+    for (const std::size_t backup : {1, 2})
+      cluster_.machine(backup).network().Cut(primary.network());
+    forwarder.Cut(primary.network());
     const std::string told = world_.Run(connection_.Receive(15s)).value().text;
     ASSERT_THAT(told, testing::AnyOf("OK", HasSubstr("outcome unknown")));
     direct.Send({"MSET", "k", "next", "witness", std::to_string(offset.count())});
     world_.RunFor(5ms);
     primary.runtime().Resume();
+    world_.RunFor(5ms);
+    forwarder.HealAll();
+    world_.RunFor(50ms);
+    world_.Heal();
+    primary.runtime().SetClockError(0s);
     ASSERT_TRUE(world_.Run(direct.Receive(15s)));
     world_.RunFor(3s);
     if (Do({"GET", "witness"}) != std::to_string(offset.count())) continue;
