@@ -4,10 +4,8 @@
 
 **Cause.** [11.102](11.100-pushes-that-were-still-missed.md) shows a blocked client the last put to its key. A push gives way to nobody, since it takes nothing away. But one that finds the key expired starts a new collection in its place.
 
-**Fix.** A push, `ZADD` or `XADD` that finds the key absent, while some client has yet to see a put there, gives way as a `DEL` does.
+**Fix.** A push, `ZADD` or `XADD` that finds the key absent, while some client has yet to see a put there, gives way as a `DEL` does. So does a blocked `BLMOVE`, at its destination.
 
-**What is left.** A blocked `BLMOVE` gives way to nobody, so it can still replace such a put at its destination.
-
-**Test.** `ExpiredPush.ButWaitsUntilTheExpiredOneHasBeenSeen`. Such a null passes the simulation's check of linearizability.
+**Tests.** `ExpiredPush.ButWaitsUntilTheExpiredOneHasBeenSeen` and `SoDoesABlockedMoveToIt`. Such a null passes the simulation's check of linearizability.
 
 **Cost.** One more lookup for a push, while a woken client is on its way.

@@ -18,14 +18,19 @@ constexpr auto kSweeping =
 constexpr auto kErasing =
     std::to_array<std::string_view>({"del", "unlink", "rename", "flushdb", "flushall"});
 
+// Whether a put that someone has yet to see has expired. A push would start a new collection in its
+// place.
+Task<bool> ExpiredUnseen(Call& call, std::string_view key) {
+  if (call.transaction.UnseenPuts(call.family, key) == 0) co_return false;
+  const Result<std::optional<engine::Value>> value = co_await call.Get(key);
+  co_return value.has_value() && !value->has_value();
+}
+
 // Absent if it can take nothing that anyone has yet to see.
 Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& signature) {
   const bool harmless = std::ranges::count(kHarmless, signature.name) > 0;
-  if ((harmless || signature.name == "xadd") &&
-      call.transaction.UnseenPuts(call.family, call.key()) > 0) {
-    // If what they have yet to see has expired, a new collection would take its place.
-    const Result<std::optional<engine::Value>> present = co_await call.Get(call.key());
-    if (present && !*present) co_return engine::Removal{};
+  if ((harmless || signature.name == "xadd") && co_await ExpiredUnseen(call, call.key())) {
+    co_return engine::Removal{};
   }
   if (signature.name == "xadd" || signature.name == "xtrim") {
     const std::size_t unseen = call.transaction.UnseenPuts(call.family, call.key());
@@ -54,7 +59,13 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  if (call.resumed) co_return true;
+  if (call.resumed) {
+    const bool moves = signature.name == "blmove" || signature.name == "brpoplpush";
+    if (moves && call.args[1] != call.args[2] && co_await ExpiredUnseen(call, call.args[2])) {
+      co_await call.transaction.GiveWay(call.family, call.args[2], {});
+    }
+    co_return true;
+  }
   std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
   if (!removal) co_return true;
   engine::Transaction& transaction = call.transaction;

@@ -352,6 +352,19 @@ TEST_F(ExpiredPush, ButWaitsUntilTheExpiredOneHasBeenSeen) {
   }
 }
 
+TEST_F(ExpiredPush, SoDoesABlockedMoveToIt) {
+  Tenant& mover = Connect(0);
+  mover.Send({"BRPOPLPUSH", "source", "k", "1"});
+  Tenant& waiter = Block({"BLPOP", "k", "1"});
+  Push({"RPUSH", "k", "first"});
+  EXPECT_EQ(client_.Do({"RPUSH", "source", "second"}), "1");
+  world_.RunFor(20ms);
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[k first]");
+  EXPECT_EQ(mover.Receive(), "second");
+  EXPECT_EQ(client_.Do({"LRANGE", "k", "0", "-1"}), "[second]");
+}
+
 TEST_F(ExpiredPush, OneOfAnotherTypeIsAsGoodAsNone) {
   Tenant& waiter = Block({"BLPOP", "k", "l", "1"});
   Push({"SADD", "k", "a"});
