@@ -109,4 +109,5 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The checker](linearizability-checker.md) | One search for every kind of key | 180,000 operations checked in a second |
 | [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
 | [Folders, receipts and the migration](checks-of-format-4-folders.md) | A second reader aims at where features meet | Four faults in the log that is set aside |
+| [Checks of format 4: tenants](checks-of-format-4-tenants.md) | Read each fix for ways to break it, and try those | Four bugs that faults did not find |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
