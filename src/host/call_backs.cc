@@ -68,12 +68,15 @@ CallBacks::Unlogged::Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Du
     all.forwarders_[&channel] = forwarder_;
   }
   forwarder_->Allow(patience);
-  ++all.unlogged_[db][forwarder_];
+  Counts& counts = all.unlogged_[db];
+  const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
+  ++(count != counts.end() ? *count : counts.emplace_back(forwarder_, 0)).second;
 }
 
 CallBacks::Unlogged::~Unlogged() {
-  auto& counts = all_.unlogged_.at(db_);
-  if (--counts.at(forwarder_) == 0) counts.erase(forwarder_);
+  Counts& counts = all_.unlogged_.at(db_);
+  const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
+  if (--count->second == 0) counts.erase(count);
   if (counts.empty()) all_.unlogged_.erase(db_);
 }
 

@@ -10,6 +10,8 @@
 
 #include <map>
 #include <memory>
+#include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "rpc/channel.h"
@@ -54,7 +56,9 @@ class CallBacks {
  private:
   io::Runtime& runtime_;
   std::map<const rpc::Channel*, std::weak_ptr<Forwarder>> forwarders_;
-  std::map<DbId, std::map<std::shared_ptr<Forwarder>, std::size_t>> unlogged_;  // How many.
+  // In the order in which they came. That of their addresses would keep a seed from replaying.
+  using Counts = std::vector<std::pair<std::shared_ptr<Forwarder>, std::size_t>>;
+  std::map<DbId, Counts> unlogged_;  // How many.
 };
 
 }  // namespace neap::host
