@@ -42,6 +42,13 @@ Weight Weigh(const table::Entry& entry, const Members& members) {
   return weight;
 }
 
+// Its own time is the log's, which runs ahead of the keys' once a clock has been set back.
+table::Expiry ExpiredBy(const host::Image& image) {
+  const engine::Manifest& manifest = image.manifest;
+  return std::chrono::floor<table::Expiry::duration>(
+      std::max(image.time - manifest.schedule.setback.offset, manifest.clock.expired_through));
+}
+
 // What the readers of one comparison share.
 struct Reading {
   Cluster& cluster;
@@ -151,7 +158,7 @@ double BackupLoss::share() const {
 
 Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
                                      const BackupIndex& earlier, const BackupIndex& later) {
-  Reading reading{cluster, folder, std::chrono::floor<std::chrono::milliseconds>(later.image.time)};
+  Reading reading{cluster, folder, ExpiredBy(later.image)};
   NEAP_CO_LET(const Members members_before, co_await WeighMembers(reading, earlier));
   NEAP_CO_LET(const Members members_after, co_await WeighMembers(reading, later));
   BackupLoss whole;

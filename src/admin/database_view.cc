@@ -175,7 +175,7 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
     }
   }
   if (Account().AnyAhead() && target < Instant::max()) {
-    lasting.emplace_back("its time is ahead of every clock, and stands still until they reach it");
+    lasting.emplace_back("it has times that are ahead of every clock, and so prove nothing");
   }
   reasons.insert(reasons.end(), lasting.begin(), lasting.end());
   return fmt::format("{}", fmt::join(reasons, "; "));

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "clock/reading.h"
 #include "engine/members.h"
 #include "engine/writes.h"
 
@@ -111,6 +112,8 @@ Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::
                                                        Instant since) {
   // A flush drops what has expired, and a leftover was never logged.
   std::optional<Value> value = sleepers_.Unseen(family, key);
+  // A wait that began before the clock was set back is older than that put, whatever its date.
+  if (value && since > now_ + clock::kSlack) since = {};
   if (!value) {
     NEAP_CO_LET(value, co_await Read(family, key, ToExpiry(since)));
   }

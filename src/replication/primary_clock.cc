@@ -65,7 +65,9 @@ void PrimaryClock::Start(engine::Engine& engine) {
   logged_setback_ = history.manifest().schedule.setback;
   held_since_ = history.time();
   estimate_ = {history.time() - logged_setback_.offset, context_.runtime.Now()};
-  time_.emplace(logged_record_, store_.setback(), history.time(),
+  // An offset that an earlier primary here failed to log has lost the hold that went with it.
+  const bool lost = store_.setback().offset != logged_setback_.offset;
+  time_.emplace(logged_record_, lost ? logged_setback_ : store_.setback(), history.time(),
                 SourceOf(store_.record(), context_.directory), OwnMark(context_));
   Review();
 }

@@ -121,6 +121,19 @@ TEST_F(RepeatedBackup, DoesNotAskAboutOverwrittenOrExpiredKeys) {
   EXPECT_EQ(Refusal(), "");
 }
 
+TEST_F(RepeatedBackup, CountsKeysThatWillExpireThoughTheOnlyClockWasOnceFast) {
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(rig.Settle());
+  rig.machine(0).runtime().SetClockError(24h);
+  ASSERT_EQ(rig.Do(0, {"GET", "absent"}), "(nil)");
+  rig.machine(0).runtime().SetClockError(0s);
+  rig.world().RunFor(10s);
+  Each(1, 100, "redis.call('SET', 'session' .. i, i, 'EX', 3600)");
+  ASSERT_EQ(Refusal(), "");
+  ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
+  EXPECT_THAT(Refusal(), HasSubstr("100 of 100 entries"));
+}
+
 TEST_F(RepeatedBackup, ReplacesOneThatCouldNotBeRestored) {
   Set(1, 100);
   ASSERT_EQ(Refusal(), "");

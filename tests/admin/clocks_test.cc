@@ -1,5 +1,6 @@
 // One machine's wrong clock has one vote, whatever runs on that machine.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/backup_folder.h"
@@ -524,6 +525,8 @@ TEST_F(OneMachine, SeesAStepWhileItIsIdle) {
   DeleteAfterARewrite(5s);
   SetError(0s);
   rig.world().RunFor(5s);
+  // Or else the next primary would measure it, by the mark.
+  EXPECT_GT(rig.replica(0).store().history().manifest().schedule.setback.error, 4s);
   KillAll();
   rig.world().RunFor(1min);
   RestartAll();
@@ -613,6 +616,47 @@ TEST_F(OneMachine, KeepsExpiriesExactOnceAFastClockIsRight) {
   ExpectExactLives();
   ExpectOldKeysAsTheyWere();
   ExpectIdle();
+}
+
+// Its backups have in memory what a primary keeps once it has been deposed and its edit cut off.
+TEST_F(OneMachine, RevivesNoKeyByAnOffsetThatWasNeverLogged) {
+  HaveAFastMoment();
+  std::size_t primary = 0;
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    replication::Replica* const replica = rig.replicas(host).Find(Rig::kDb);
+    if (replica == nullptr) continue;
+    if (replica->primary() != nullptr) primary = host;
+    replica->store().NoteSetback({replica->store().history().time(), 10min, 10min});
+  }
+  rig.machine(primary).Kill();
+  rig.world().consensus().SetDown(true);  // Until the hosts have ceased to doubt the step.
+  rig.world().RunFor(5s);
+  rig.world().consensus().SetDown(false);
+  rig.world().RunFor(10s);
+  RestartInTheSameBoot(primary);
+  rig.world().RunFor(10s);
+  ExpectOldKeysAsTheyWere();
+  ExpectExactLives();
+}
+
+// Its disk and its clocks are then just what a right clock and no pause would have left.
+TEST_F(OneMachine, ShouldClaimNothingFalseIfAFastClockStandsStillUntilItIsRight) {
+  SetError(15s);
+  rig.world().RunFor(10s);
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  deleted_ = rig.world().WallTime();
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig.machine(host).runtime().PauseWithClocks(/*wall_too=*/true);
+  }
+  rig.world().RunFor(15s);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().Resume();
+  SetError(0s);
+  rig.world().RunFor(30s);
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  const bool sound = rig.Show("acme").PurgedThrough() <= deleted_;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.64", "bug 12.64");
 }
 
 TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {

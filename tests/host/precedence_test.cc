@@ -407,5 +407,19 @@ TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
   }
 }
 
+TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires) {
+  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(cluster_.Settle());
+  cluster_.machine(0).runtime().SetClockError(10min);
+  Tenant& waiter = Block({"BLPOP", "q", "0"});
+  cluster_.machine(0).runtime().SetClockError(0s);
+  world_.RunFor(10s);
+  cluster_.machine(3).network().conditions().latency = {20ms, 20ms};
+  ASSERT_EQ(client_.Do({"EVAL",
+                        "redis.call('RPUSH', 'q', 'x') return redis.call('PEXPIRE', 'q', 1)", "0"}),
+            "1");
+  EXPECT_EQ(waiter.Receive(), "[q x]");
+}
+
 }  // namespace
 }  // namespace neap::host

@@ -72,6 +72,35 @@ TEST_F(Subscribers, OneWhoseHostWasFrozenMissesNothingOrIsClosed) {
   }
 }
 
+TEST_F(Subscribers, SoDoesOneWhoseHostsClocksStoodStill) {
+  for (const Duration frozen : {10s, 35s, 70s}) {
+    SCOPED_TRACE(ToSeconds(frozen));
+    Tenant& subscriber = Subscribe("news");
+    world_.RunFor(1s);
+    cluster_.machine(kForwarder).runtime().PauseWithClocks();
+    world_.RunFor(frozen == 70s ? 65s : 5s);
+    Publish("news", "first");
+    world_.RunFor(frozen == 70s ? 5s : frozen);
+    cluster_.machine(kForwarder).runtime().Resume();
+    EXPECT_EQ(subscriber.Receive(30s), frozen < 30s ? "[message news first]" : "(closed)");
+  }
+}
+
+TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
+  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(cluster_.Settle());
+  Tenant& subscriber = Subscribe("news");
+  world_.RunFor(1s);
+  cluster_.machine(0).runtime().SetClockError(10min);
+  ASSERT_EQ(Publish("news", "missed"), "0");
+  cluster_.machine(0).runtime().SetClockError(0s);
+  EXPECT_EQ(subscriber.Receive(30s), "(closed)");
+  Tenant& again = Subscribe("news");
+  world_.RunFor(2min);
+  ASSERT_EQ(Publish("news", "heard"), "1");
+  EXPECT_EQ(again.Receive(), "[message news heard]");
+}
+
 TEST_F(Subscribers, AnOutageOfHalfAMinuteCostsNothingAndALongOneIsNotHidden) {
   Tenant& subscriber = Subscribe("news");
   for (const Duration outage : {29s, 70s}) {

@@ -148,7 +148,9 @@ class Gathering {
   Gathering(Call& call, const Fetch& fetch)
       : call_(call),
         listener_(fetch.listener),
-        delivery_{.through = fetch.after, .unbroken = true} {}
+        delivery_{.through = fetch.after, .unbroken = true} {
+    if (fetch.wants_time) delivery_.time = call.transaction.log_time();
+  }
 
   Result<> Add(const engine::Page::Item& stored) {
     if (stored.key.size() != 1 + sizeof(std::uint64_t))

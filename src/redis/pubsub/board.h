@@ -48,11 +48,16 @@ struct Registration {
 // The argument of kFetchStep. The reply is a Delivery, encoded. If that is all there is, the footer
 // says what to wait for.
 struct Fetch {
+  static constexpr std::size_t kFieldsInV3 = 2;
+
   std::uint64_t listener = 0;
   std::uint64_t after = 0;
+  bool wants_time = false;  // From format 4.
 };
 
 struct Delivery {
+  static constexpr std::size_t kFieldsInV3 = 3;
+
   struct Message {
     std::string_view channel;
     std::string_view text;
@@ -64,6 +69,8 @@ struct Delivery {
   std::vector<Message> messages;
   // No message up to `through` has expired unfetched, as long as the last one's number is kept.
   bool unbroken = false;
+  // The log's, if it was wanted. That never falls, and gains at least as much as the keys' time.
+  std::optional<Instant> time;
 };
 
 inline constexpr std::string_view kRegisterStep = ":register";

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/rare.h"
+#include "clock/reading.h"
 #include "redis/blocking.h"
 
 namespace neap::redis::pubsub {
@@ -45,6 +46,7 @@ Task<> Listener::Serve() {
     if (!roster_.has_topics()) {
       through_.reset();
       renewal_.reset();
+      sighting_.reset();
     }
     for (const Uptime end = runtime_.Now() + kStint; !requests_.empty() && runtime_.Now() < end;) {
       co_await Grant(TakeRequests());
@@ -180,10 +182,11 @@ Task<Result<>> Listener::FetchSome() {
   const Uptime sent = runtime_.Now();
   auto fetched = std::make_shared<Fetched>();
   fetched->after = through_.value_or(0);
-  NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep,
-                                              Encode(Fetch{id_, fetched->after})));
+  const Fetch fetch{id_, fetched->after, runtime_.format() >= Format::kV4};
+  NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(fetch)));
   fetched->reply = std::move(answer.reply);
   NEAP_CO_LET(fetched->delivery, Decode<Delivery>(fetched->reply));
+  if (const std::optional<Instant> time = fetched->delivery.time) CountUnseenTime(sent, *time);
   if (!Vouches(fetched->delivery.unbroken ? kTrustedLife : kTrustedMessageLife)) {
     CutOffAll();
     co_return {};
@@ -193,6 +196,21 @@ Task<Result<>> Listener::FetchSome() {
   if (seen_) caught_up_ = sent;
   co_await roster_.Distribute(std::move(fetched));
   co_return {};
+}
+
+// Registrations and messages expire by the database's time. That outruns this host's count if its
+// clocks stood still, or the only clock leapt. A renewal since the last fetch may have come too
+// late.
+void Listener::CountUnseenTime(Uptime sent, Instant time) {
+  if (sighting_) {
+    const Duration unseen = time - sighting_->time - (runtime_.Now() - sighting_->sent);
+    if (unseen > clock::kSlack) {
+      renewed_ = sighting_->renewed - unseen;
+      caught_up_ -= unseen;
+      renewal_.reset();
+    }
+  }
+  sighting_ = {sent, time, renewed_};
 }
 
 // Each was uncounted before the last fetch was sent.

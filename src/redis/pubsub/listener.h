@@ -51,6 +51,12 @@ class Listener {
     Uptime began;
     Topic next;
   };
+  // As of a fetch.
+  struct Sighting {
+    Uptime sent;
+    Instant time;  // The database's.
+    Uptime renewed;
+  };
 
   Task<Result<>> Ask(Request request);
   [[nodiscard]] std::vector<Request> TakeRequests();
@@ -61,6 +67,7 @@ class Listener {
   Task<Result<>> Renew();
   Task<> Restate();
   Task<Result<>> FetchSome();
+  void CountUnseenTime(Uptime sent, Instant time);
   void ReleaseLeavers();
   void OnFailure(const Error& error);
   [[nodiscard]] bool Vouches(Duration for_messages) const;
@@ -85,6 +92,7 @@ class Listener {
   Uptime caught_up_{};                    // Each message from before then has been fetched.
   std::optional<Blocked> seen_;           // By the last fetch, if that was all there was.
   decltype(Blocked::digests) watched_;    // By the last wait. If they stand, it was fruitless.
+  std::optional<Sighting> sighting_;
   bool fetch_failed_ = false;
 
   Signal wake_;
