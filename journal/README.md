@@ -110,4 +110,5 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
 | [Folders, receipts and the migration](checks-of-format-4-folders.md) | A second reader aims at where features meet | Four faults in the log that is set aside |
 | [Checks of format 4: tenants](checks-of-format-4-tenants.md) | Read each fix for ways to break it, and try those | Four bugs that faults did not find |
+| [Clocks and confirmed reads](checks-of-format-4-time.md) | Step and stop the clocks of real processes | Four faults mended, one that stays, and three tests made strict again |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |

@@ -66,14 +66,14 @@ Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const Ba
       loss ? fmt::format(
                  "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of {} "
                  "({} of {} entries, {} of {}). To keep it, use another folder",
-                 FormatTime(earlier.image.time), later.name, 100 * loss->share(),
+                 FormatTime(earlier.image.TimeOfDay()), later.name, 100 * loss->share(),
                  loss->family.empty() ? "that data" : fmt::format("its family '{}'", loss->family),
                  loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
                  FormatSize(loss->held.bytes))
            : fmt::format(
                  "destroy the folder's backup of {}, which can't be compared with the new "
                  "one: {}",
-                 FormatTime(earlier.image.time), loss.error().message);
+                 FormatTime(earlier.image.TimeOfDay()), loss.error().message);
   if (!ask) co_return Fail(ErrorKind::kInvalid, "this would {}", action);
   co_return ask(action);
 }
@@ -370,7 +370,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   }
   // Until the earlier backup has gone, a later date would hide that it has what was deleted since.
   catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
-                       earlier ? earlier->image.time : cluster.runtime().WallTime()};
+                       earlier ? earlier->image.TimeOfDay() : cluster.runtime().WallTime()};
   const auto store_note = [&] { return NoteBackup(cluster.catalog().consensus(), note); };
   NEAP_CO_TRY(co_await cluster.Persevere(store_note));
   NEAP_CO_TRY(co_await backup.SetOwner(record.id));

@@ -132,6 +132,8 @@ TEST_F(RepeatedBackup, CountsKeysThatWillExpireThoughTheOnlyClockWasOnceFast) {
   ASSERT_EQ(Refusal(), "");
   ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
   EXPECT_THAT(Refusal(), HasSubstr("100 of 100 entries"));
+  EXPECT_LT(rig.Must(catalog::ListBackups(rig.admin().catalog().consensus(), {})).at(0).begun,
+            rig.world().WallTime());
 }
 
 TEST_F(RepeatedBackup, ReplacesOneThatCouldNotBeRestored) {

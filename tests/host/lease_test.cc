@@ -67,6 +67,17 @@ void FeignDeath(Cluster& cluster) {
   cluster.machine(0).network().OrphanConnections(1);
 }
 
+// Only then do reads keep a short lease renewed.
+void ReadByLease(Cluster& cluster) {
+  Options options = cluster.OptionsOf(0);
+  options.reads_by_lease = true;
+  cluster.world().Run(cluster.host(0).HandOver());
+  cluster.machine(0).Kill();
+  cluster.Start(0, options);
+  ASSERT_TRUE(cluster.Settle());
+  ASSERT_EQ(cluster.Record().config.primary, "host-0");
+}
+
 void ReadFor(Cluster& cluster, Duration length) {
   for (const Duration end = cluster.world().elapsed() + length; cluster.world().elapsed() < end;) {
     ASSERT_EQ(cluster.Do(0, {"GET", "k"}), "(nil)");
@@ -112,6 +123,7 @@ TEST(Lease, ALongOneIsHonouredThoughShortOnesFollow) {
 TEST(Lease, ALateAnswerLengthensNone) {
   for (Duration offset{}; offset < 400ms; offset += 25ms) {
     Cluster cluster;
+    ReadByLease(cluster);
     ReadFor(cluster, 1s);
     for (const std::size_t host : {1, 2}) {
       cluster.machine(host).network().conditions().latency = {150ms, 150ms};
