@@ -18,11 +18,11 @@ After a step back, `purged_through` may read as unknown, where the manual says t
 
 - After steps of ten minutes with three replicas, and of three years with one: times to live, family TTLs, `DBSIZE`, a clone, `db create --from`, a backup and its restore, a move, and a restart of everything.
   Deleted and expired values left every disk, by `db purge` and by the interval, and no claim passed a delete.
-- Two steps back in a row with the workers frozen, then a clone and a failover. No expired key came back. The flush removed them each time, so the second step did not meet a hold.
+- Three steps back and one forward during one hold, with the workers frozen, and then a clone, a restore and a move, with one replica and with three. No expired key came back, and each copy ended its hold once the workers woke.
 - A step back under version 0.3, and then a rolling upgrade. Short lives were refused until it was finished, and were exact afterwards. An ordinary restart kept the claim.
-- A primary that was deposed while its clocks stood still, with requests waiting in its sockets: `GET`, `EXISTS`, a script, `SCAN`, `DBSIZE`, `BLPOP`, `SET NX GET`, and `EXEC` after `WATCH`.
+- A primary that was deposed while its clocks stood still, with requests waiting in its sockets: `GET`, `EXISTS`, a script, `SCAN`, `DBSIZE`, `BLPOP`, `SET NX GET`, and `EXEC` after `WATCH`. Also `GET`s on 64 connections of a host whose desks were open.
 
-Desks, logins, a lone replica's confirmation and the fence on forwarded writes were only read, beside their own tests and 200 fresh seeds.
+Logins, a lone replica's confirmation and the fence on forwarded writes were only read, beside their own tests and 200 fresh seeds.
 
 ## The tests that those changes altered
 
