@@ -10,6 +10,9 @@ namespace neap::replication {
 namespace {
 
 constexpr int kTripsInMean = 8;
+// Over a longer time, the drift between a machine's two clocks could pass for a step.
+constexpr Duration kIdleTick = 5 * kTick;
+static_assert(AtMost(kIdleTick) - kIdleTick < clock::kTolerance);
 
 }  // namespace
 
@@ -99,9 +102,11 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
   handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
     by_channel_.at(&channel)->OnPong(pong, runtime_.Now());
   });
+  timer_.Set(kIdleTick, [this] { Tick(); });
 }
 
 std::shared_ptr<Link> Links::To(const NodeName& peer) {
+  if (links_.empty()) timer_.Set(kTick, [this] { Tick(); });
   std::shared_ptr<Link>& link = links_[peer];
   if (!link) {
     link = std::make_shared<Link>(runtime_, last_beat_);
@@ -109,7 +114,6 @@ std::shared_ptr<Link> Links::To(const NodeName& peer) {
     Dial(peer, *link);
   }
   link->unused_ticks_ = 0;
-  if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
   return link;
 }
 
@@ -120,7 +124,7 @@ void Links::Redial() {
 }
 
 void Links::Tick() {
-  ++ticks_;
+  if (!links_.empty()) ++ticks_;
   Locate();
   Witnesses witnesses(*this, runtime_.Now());
   witnesses.Complete();
@@ -135,7 +139,7 @@ void Links::Tick() {
       ++next;
     }
   }
-  if (!links_.empty()) timer_.Set(kTick, [this] { Tick(); });
+  timer_.Set(links_.empty() ? kIdleTick : kTick, [this] { Tick(); });
 }
 
 void Links::Locate() {

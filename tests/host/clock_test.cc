@@ -1,5 +1,6 @@
 // Keys expire on time, though clocks disagree.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/host/cluster.h"
@@ -186,6 +187,37 @@ TEST_F(ALife, IsNotDrawnOutByBeginningJustAfterAPause) {
   for (const std::size_t host : {0, 1}) cluster_.machine(host).runtime().Resume();
   Begin();
   EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 200ms) / 1ms);
+}
+
+// Hosts that wait for the catalog exchange no heartbeats, while their two clocks drift apart.
+TEST_F(ALife, IsNotDrawnOutByBeginningJustAfterHostsWereAlone) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(10s);
+  world_.consensus().SetDown(true);
+  for (const std::size_t host : {0, 1}) {
+    cluster_.machine(host).Kill();
+    cluster_.machine(host).runtime().SetDrift(0.05);
+    cluster_.Start(host);
+  }
+  world_.RunFor(20s);
+  world_.consensus().SetDown(false);
+  while (cluster_.Do(0, {"SET", "other", "v"}) != "OK") world_.RunFor(10ms);
+  Begin();
+  EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 200ms) / 1ms);
+}
+
+TEST_F(ALife, IsNotDrawnOutByClocksThatDriftedApartInAPause) {
+  cluster_.machine(2).Kill();
+  world_.RunFor(10s);
+  world_.consensus().SetDown(true);
+  cluster_.machine(0).runtime().SetDrift(0.05);
+  cluster_.machine(0).runtime().Pause();
+  world_.RunFor(15s);
+  cluster_.machine(0).runtime().Resume();
+  Begin();
+  const Duration late = std::stoll(cluster_.Do(0, {"PTTL", "k"})) * 1ms - kLife;
+  EXPECT_LE(late, 750ms + 200ms);  // The drift, and the promised error.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late, 200ms) << "bug 12.81", "bug 12.81");
 }
 
 TEST_F(ALife, IsNoLongerThanWasSetWhileClocksAgree) {
