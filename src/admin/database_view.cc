@@ -152,7 +152,8 @@ std::string DatabaseView::WhyNotPurged(Instant target) const {
     } else if (line.place == purge::Place::kLogSetAside) {
       lasting.push_back(fmt::format(
           "{} found its log incomplete, and keeps it until every replica in that folder has caught "
-          "up, been dropped, or had its loss accepted",
+          "up, been dropped, or had its loss accepted, or until you delete log-set-aside and "
+          "checkpoints-set-aside there, which may be such a replica's only copy",
           line.host));
     } else if (!Contains(behind[line.place], line.host)) {
       behind[line.place].push_back(line.host);

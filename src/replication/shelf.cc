@@ -11,6 +11,8 @@ namespace neap::replication {
 namespace {
 
 constexpr Duration kSetAsidePause = 500ms;
+// Each try at wiping reads all that is set aside, so one that fails rests for longer than it took.
+constexpr int kRestPerTry = 10;
 
 std::set<DbId> IdsOf(const std::vector<Replica*>& replicas) {
   std::set<DbId> ids;
@@ -61,36 +63,43 @@ Task<Result<>> Shelf::FindFiles() {
 }
 
 // Each replica has then caught up with a peer, been let lead by `db accept-loss`, or been erased.
+// Until then the files may be its only copy, so they are only rid of those that have gone on.
 Task<> Shelf::RemoveSetAsideOnceReplaced() {
   log::SetAside& set_aside = log_->set_aside();
   const Uptime opened = context_.runtime.Now();
   const std::set<DbId> found = IdsOf(replicas_.AllIn(context_));
   while (!replicas_.listed()) co_await io::Sleep(context_.runtime, kTick);
   const std::set<DbId> listed = IdsOf(replicas_.AllIn(context_));
+  Uptime next_ridding = opened;
   while (set_aside.any()) {
     co_await io::Sleep(context_.runtime, kSetAsidePause);
     if (context_.failure) co_return;
     bool awaited = false;
     bool overdue = false;
+    std::set<DbId> gone_on;
     for (const Replica* replica : replicas_.AllIn(context_)) {
       const Store& store = replica->store();
-      if (!listed.contains(store.id())) continue;
       // All that the folder had of one that was not found may be in a segment that can't be read.
       if (found.contains(store.id()) ? store.awaits_replacement()
                                      : store.member() && !store.sound()) {
-        awaited = true;
-      } else if (const Duration interval = replica->record().settings.interval; interval > 0s) {
-        // Its old values may be there too. They stay no longer than they could in any segment.
-        overdue |= context_.runtime.Now() - opened > interval / 4;
+        awaited |= listed.contains(store.id());
+        continue;
       }
+      gone_on.insert(store.id());
+      // Its old values may be there too. They stay no longer than they could in any segment.
+      const Duration interval = replica->record().settings.interval;
+      overdue |= interval > 0s && context_.runtime.Now() - opened > interval / 4;
     }
-    if (awaited && !overdue && !co_await set_aside.Vanished()) continue;
-    if (awaited && overdue) {
-      spdlog::warn(
-          "removing the log that was set aside, so that other databases are purged on time");
-    }
-    if (const Result<> removed = co_await set_aside.Remove(); !removed) {
-      spdlog::warn("cannot remove the log that was set aside yet: {}", removed.error().message);
+    if (!awaited || co_await set_aside.Vanished()) {
+      if (const Result<> removed = co_await set_aside.Remove(); !removed) {
+        spdlog::warn("cannot remove the log that was set aside yet: {}", removed.error().message);
+      }
+    } else if (overdue && context_.runtime.Now() >= next_ridding) {
+      const Uptime began = context_.runtime.Now();
+      if (const Result<> rid = co_await set_aside.RidOf(context_.runtime, gone_on); !rid) {
+        spdlog::warn("cannot wipe the log that was set aside yet: {}", rid.error().message);
+        next_ridding = context_.runtime.Now() + (context_.runtime.Now() - began) * kRestPerTry;
+      }
     }
   }
 }

@@ -135,7 +135,7 @@ purge::Places Store::Places() const {
   };
   add_if_unknown(kLooseFiles, context_.files.Floor(id()));
   add_if_unknown(kLog, context_.log.OldestData(id()));
-  if (context_.log.set_aside().any()) places.push_back({kLogSetAside, purge::kUnknown});
+  if (context_.log.set_aside().MayHold(id())) places.push_back({kLogSetAside, purge::kUnknown});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())
       std::ranges::copy(other->Places(), std::back_inserter(places));
@@ -159,7 +159,7 @@ std::optional<Instant> Store::VouchedThrough() const {
   purge::Places places = KnownPlaces();
   std::erase_if(places, [](const purge::Bound& bound) { return bound.through == purge::kUnknown; });
   if (holdings_.has_leftovers()) places.push_back({purge::Place::kLooseFiles, noted_on_disk_});
-  if (opened_beside_set_aside_ && context_.log.set_aside().any())
+  if (opened_beside_set_aside_ && context_.log.set_aside().MayHold(id()))
     places.push_back({purge::Place::kLogSetAside, noted_on_disk_});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())

@@ -1,6 +1,7 @@
 // What a log that was set aside may cost: its neighbours' purges, a full disk, or a start.
 #include <gmock/gmock.h>
 
+#include "admin/survivor.h"
 #include "log/set_aside.h"
 #include "tests/admin/rig.h"
 
@@ -55,6 +56,21 @@ class SetAsideLog : public testing::Test {
     rig.Start(0);
     world.RunFor(3s);
   }
+  // As docs/disks.md says to. The simulated disk has no dates, so all the live files go.
+  void PutTogether(const std::string& late, const std::string& bytes) {
+    machine.LosePower();
+    sim::Disk::Image image = disk.TakeImage();
+    for (const auto& [path, contents] : std::exchange(image.files, {})) {
+      if (path.starts_with("log/") || path.starts_with("checkpoints/")) continue;
+      constexpr std::string_view kSuffix = "-set-aside";
+      const std::size_t at = path.find(kSuffix);
+      image.files[at == path.npos ? path : std::string(path).erase(at, kSuffix.size())] = contents;
+    }
+    image.files[late] = bytes;
+    disk.Restore(image);
+    rig.Start(0);
+    world.RunFor(5s);
+  }
   [[nodiscard]] bool HasSetAside() const {
     return std::ranges::any_of(disk.Paths(), [](const std::string& path) {
       return path.find("-set-aside/") != std::string::npos;
@@ -74,6 +90,50 @@ TEST_F(SetAsideLog, ANeighbourThatServesIsPurgedOnTime) {
   ASSERT_TRUE(HasSetAside());
   world.RunFor(kInterval + (kInterval / 20) + 5s);
   EXPECT_THAT(rig.Search("private-"), IsEmpty());
+  EXPECT_TRUE(HasSetAside());
+  rig.Must(PurgeDatabase(rig.admin(), "neighbour", true));
+  EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), DbId{2})).record.holders, IsEmpty());
+}
+
+TEST_F(SetAsideLog, TheReplicaThatWaitsGetsItsWritesBackLongAfterANeighbourHasGoneOn) {
+  AddNeighbour(kInterval);
+  rig.Use("acme");
+  rig.Fill(0, 20, "confirmed");
+  machine.LosePower();
+  const std::string late = log::CheckpointPath(Rig::kDb);
+  sim::Disk::Image arrived = disk.TakeImage();
+  const std::string bytes = arrived.files.extract(late).mapped();
+  disk.Restore(arrived);
+  rig.Start(0);
+  world.RunFor(3s);
+  rig.Use("neighbour");
+  rig.Fill(0, 20, "later");
+  world.RunFor(3 * kInterval);
+  EXPECT_THAT(rig.Search("private-"), IsEmpty());
+
+  PutTogether(late, bytes);
+  rig.Use("acme");
+  rig.ExpectFilled(0, 20, "confirmed");
+}
+
+TEST_F(SetAsideLog, WhatCannotBeDividedStaysAndTheNeighboursPurgeSaysSo) {
+  AddNeighbour(kInterval);
+  machine.LosePower();
+  const std::string segment = disk.Search("private-").at(0);
+  disk.FlipBit(segment, 1);
+  const std::string found = disk.Contents(segment);
+  rig.Start(0);
+  world.RunFor(3s);
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("neighbour"), "host-0"));
+  world.RunFor(3 * kInterval);
+  const std::string aside = std::string(segment).insert(segment.find('/'), "-set-aside");
+  ASSERT_THAT(disk.Paths(), testing::Contains(aside));
+  EXPECT_TRUE(disk.Contents(aside) == found);
+  EXPECT_THAT(rig.Show("neighbour").WhyNotPurged(world.WallTime()),
+              HasSubstr("until you delete log-set-aside"));
+
+  for (const char* folder : {"log-set-aside", "checkpoints-set-aside"}) disk.RemoveAll(folder);
+  rig.Must(PurgeDatabase(rig.admin(), "neighbour", true));
 }
 
 TEST_F(SetAsideLog, WithNoSuchNeighbourItIsKeptForGood) {

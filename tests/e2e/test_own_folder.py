@@ -140,12 +140,17 @@ def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_clust
         path.rename(folder / late / path.name)
     if any(folder.glob("log-set-aside/*-*")):
         next(folder.glob("log/*-*")).unlink()
-    for part in ("log", "checkpoints"):
-        for path in folder.glob(f"{part}-set-aside/*"):
-            path.rename(folder / part / path.name)
-        for path in list((folder / part).iterdir()):
-            if path.stat().st_mtime > started:
-                path.unlink()
+    for path in list((folder / "log").iterdir()):
+        if path.stat().st_mtime > started:
+            path.unlink()
+    for path in folder.glob("log-set-aside/*"):
+        if not (folder / "log" / path.name).exists():
+            path.rename(folder / "log" / path.name)
+    for path in folder.glob("checkpoints-set-aside/*"):
+        path.rename(folder / "checkpoints" / path.name)
+    for path in list((folder / "checkpoints").iterdir()):
+        if path.stat().st_mtime > started and path.stat().st_size > 0:
+            path.unlink()
     assert arrived.items() <= contents(folder).items()
     cluster.up()
     assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
