@@ -180,8 +180,11 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   NEAP_CO_LET(std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause));
   if (const std::optional<std::size_t> newer = RunsToLeaveOut(*reservation)) {
     NEAP_CO_TRY(co_await PurgeOlderRuns(*reservation, *newer));
-    // Its deadline is now far off, and what is left to do is a split.
-    if (cause == schedule::Cause::kPeriodic) cause = schedule::Cause::kWrites;
+    if (cause == schedule::Cause::kPeriodic) {
+      Tell(slices.front()->family, *reservation, ask, false);
+      // Its deadline is now far off, and what is left to do is a split.
+      cause = schedule::Cause::kWrites;
+    }
     reservation.reset();
     NEAP_CO_LET(reservation, co_await Reserve(slices, cause));
   }
