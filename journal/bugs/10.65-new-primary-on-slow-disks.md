@@ -36,4 +36,4 @@ After a handover alone it is 4.6 to 10.3 s.
 
 ## The shortest interval
 
-Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `Crowded.NorDoesARestartOnFarSlowerOnes...` runs the case at that interval, in place of the expected failure. At 5 and 10 minutes the restart took the purge 27 and 40 s past its deadline, where 20 and 35 s are allowed with no outage.
+Deadlines on such disks and links are now [promised](../../docs/promises.md#rewrites) from an interval of 20 minutes. `Crowded.NorDoRestartsOnFarSlowerOnes...` runs the case at that interval, with eight restarts around the cycle, in place of the expected failure. It alone may have a few writes held back before the first, since its memtable has only 200 KB. At 5 and 10 minutes the restart took the purge 27 and 40 s past its deadline, where 20 and 35 s are allowed with no outage.

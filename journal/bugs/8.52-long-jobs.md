@@ -1,4 +1,4 @@
-# 8.52: a job that takes longer than the allowed lateness was late
+# 8.52: a job that takes longer than the allowed lateness was late (narrowed)
 
 **How it showed.** A review found that the promise on lateness had been given an exception for it. On simulated hosts, with a worker that takes 20 s for a database's one slice, every rewrite was 20 s late where 8 s is allowed.
 
@@ -45,4 +45,7 @@ The load above, 1, 5 or 10 s before the deadline, was 20 s late and is now withi
 At first the burst's flush folded a small, older run into itself, and took on its age. A flush that is too large for half of the allowed lateness now folds nothing.
 
 **Cost.** The older runs are rewritten twice. **Limits.** A new primary does not know the runs' ages. A range delete may have dropped a run that overwrote something, and an orphan's delete is always new, so neither kind of slice can do this.
-Workers that suddenly slow down stay as they were: nothing foretells that. [The promises](../../docs/promises.md#rewrites) say so.
+Workers that suddenly slow down stay as they were: nothing foretells that. These four stay open. The tests `Bug8_52IsOpen.*` expect each to be late once: by 20 to 22 s, where 8 s is allowed.
+A burst that comes after a change of primary is on time, since the new primary flushes it. Storing each run's oldest write would cure the one that comes before.
+
+A review searched for a false claim or a wrong read where this meets expiry, splits, the top, range deletes and power losses. `EarlyPurge.NorDoBothAmid...` found none in 400 seeds. It has one clock, and no collections.

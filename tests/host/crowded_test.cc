@@ -24,9 +24,11 @@ void HandOver(Cluster& cluster) {
 const Duration kAllowanceAfterARestart = schedule::Allowance(kN) + Scale(2s, 2.5);
 
 // Thirty keys are written after each `gap`, on disks that take `latency` to twice that.
-// `upset` happens once, after two intervals or else before the last.
+// `upset` happens at each of `moments`, in intervals. A write that is held back is sent again, and
+// `most_held` is how often that may happen before the first of them.
 Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int intervals,
-                                      Upset upset = nullptr, Duration interval = kN) {
+                                      Upset upset = nullptr, Duration interval = kN,
+                                      const std::vector<double>& moments = {2}, int most_held = 0) {
   constexpr std::size_t kKeys = 8000;
   Cluster cluster;
   sim::World& world = cluster.world();
@@ -43,12 +45,14 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
     cluster.machine(host).disk().conditions().latency = {latency, 2 * latency};
   Duration worst{};
   const Instant began = world.WallTime();
-  bool was_upset = false;
+  std::size_t upsets = 0;
+  int held = 0;
   // A host that has just started makes no claim, and then its last one counts.
   std::array<Instant, 3> claims{};
   while (world.WallTime() < began + intervals * interval) {
-    if (upset != nullptr && world.WallTime() > began + std::min(intervals - 1, 2) * interval &&
-        !std::exchange(was_upset, true)) {
+    if (upset != nullptr && upsets < moments.size() &&
+        world.WallTime() > began + Scale(interval, moments[upsets])) {
+      ++upsets;
       upset(cluster);
       EXPECT_TRUE(cluster.Settle());
     }
@@ -57,16 +61,13 @@ Duration LatenessUnderScatteredWrites(Duration gap, Duration latency, int interv
       words.push_back(fmt::format("key-{}", world.random().Below(kKeys)));
       words.push_back(fmt::format("{:0200}", world.random().Next()));
     }
-    const std::string reply = cluster.Do(0, words);
-    // In a long interval the writes outrun such disks now and then.
-    const bool slowed = interval > kN && reply.starts_with("-TRYAGAIN writes are held back");
-    EXPECT_TRUE(reply == "OK" || slowed || (was_upset && reply.starts_with("-TRYAGAIN"))) << reply;
+    const bool was_upset = upsets > 0;
+    std::string reply = cluster.Do(0, words);
+    while (!was_upset && reply.starts_with("-TRYAGAIN writes are held back") && held++ < most_held)
+      reply = cluster.Do(0, words);
+    EXPECT_TRUE(reply == "OK" || (was_upset && reply.starts_with("-TRYAGAIN"))) << reply;
     world.RunFor(gap);
     worst = std::max(worst, world.WallTime() - *engine::PurgedThrough(manifest()) - interval);
-    if (getenv("MIN") && world.WallTime() - *engine::PurgedThrough(manifest()) - interval > 3s &&
-        world.random().Below(20) == 0)
-      fmt::print("L {:.0f} {:.1f}\n", ToSeconds(world.WallTime() - began),
-                 ToSeconds(world.WallTime() - *engine::PurgedThrough(manifest()) - interval));
     // This also counts old files that have yet to be removed.
     for (std::size_t host = 0; host < 3; ++host) {
       const Instant claim = *cluster.replica(host).store().PurgedThrough();
@@ -114,11 +115,14 @@ TEST(Crowded, AHandoverOnSlowerDisksMakesNoRewriteLate) {
   EXPECT_LT(LatenessUnderScatteredWrites(50ms, 12ms, 5, HandOver), schedule::Allowance(kN));
 }
 
-// At 8 s these disks only just keep up.
-TEST(Crowded, NorDoesARestartOnFarSlowerOnesAtTheShortestIntervalThatIsPromised) {
-  EXPECT_LT(
-      LatenessUnderScatteredWrites(50ms, 24ms, 2, RestartThePrimary, kShortestPromisedInterval),
-      schedule::Allowance(kShortestPromisedInterval));
+// At 8 s these disks only just keep up. In a long interval the writes fill the memtable, which is
+// tiny, and a few of their thousands wait too long for its flush.
+TEST(Crowded, NorDoRestartsOnFarSlowerOnesAtTheShortestIntervalThatIsPromised) {
+  constexpr int kMostHeld = 20;
+  const std::vector<double> moments = {0.75, 0.875, 1, 1.125, 1.25, 1.375, 1.5, 1.625};
+  EXPECT_LT(LatenessUnderScatteredWrites(50ms, 24ms, 2, RestartThePrimary,
+                                         kShortestPromisedInterval, moments, kMostHeld),
+            schedule::Allowance(kShortestPromisedInterval));
 }
 
 // How long 600 slices take to catch up after an outage of two intervals, on disks that take 30 to

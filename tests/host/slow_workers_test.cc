@@ -1,5 +1,6 @@
 // Workers that are slow by themselves, with no cap to tell the hosts so.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/cluster.h"
 
@@ -127,6 +128,66 @@ TEST_P(ALoadBeforeTheDeadline, NorALargerOne) {
 }
 
 INSTANTIATE_TEST_SUITE_P(By, ALoadBeforeTheDeadline, testing::Values(1s, 5s, 10s));
+
+class Bug8_52IsOpen : public SlowWorkers {
+ protected:
+  // That of the members of collections, if there are any.
+  void RunUntilBeforeADeadline(Duration left) {
+    cluster_.world().RunFor(5 * kN);
+    AwaitRewrite();
+    const auto& members = Manifest().families.back().slices;
+    const auto& slices = members.empty() ? Manifest().families.front().slices : members;
+    const Instant deadline = slices.front().state.purged_through + kN;
+    cluster_.world().RunFor(deadline - left - cluster_.world().WallTime());
+  }
+  void ExpectItIsLateOnce() {
+    const Duration late = WorstLateness(kN / 2);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+    EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+  }
+};
+
+TEST_F(Bug8_52IsOpen, WhenWorkersHaveJustSlowedDown) {
+  Load();
+  RunUntilBeforeADeadline(5s);
+  SetSpeed(kSlow);
+  ExpectItIsLateOnce();
+}
+
+// The new primary does not know which runs are the burst's.
+TEST_F(Bug8_52IsOpen, WhenThePrimaryFailsBetweenABurstAndTheDeadline) {
+  SetSpeed(kSlow);
+  ASSERT_EQ(cluster_.Do(0, {"SET", "kept", std::string(2 * kMiB, 'k')}), "OK");
+  RunUntilBeforeADeadline(5s);
+  Load();
+  ASSERT_TRUE(
+      cluster_.world().RunUntil([&] { return Manifest().families[0].slices[0].runs.size() > 1; }));
+  cluster_.machine(0).Kill();
+  ExpectItIsLateOnce();
+}
+
+TEST_F(Bug8_52IsOpen, ForABurstWithARangeDelete) {
+  SetSpeed(kSlow);
+  for (const char* key : {"a", "b", "c"}) ASSERT_EQ(cluster_.Do(0, {"SET", key, "kept"}), "OK");
+  RunUntilBeforeADeadline(5s);
+  ASSERT_EQ(cluster_.Do(0, {"DELRANGE", "b", "c"}), "OK");
+  Load();
+  ExpectItIsLateOnce();
+}
+
+TEST_F(Bug8_52IsOpen, ForABurstOnALargeCollection) {
+  SetSpeed(kSlow);
+  const auto put = [&](std::size_t field) {
+    ASSERT_EQ(
+        cluster_.Do(0, {"HSET", "hash", std::to_string(field), std::string(kValueBytes, 'v')}),
+        "1");
+  };
+  for (std::size_t field = 0; field < 2000; ++field)
+    ASSERT_EQ(cluster_.Do(0, {"HSET", "hash", fmt::format("small-{}", field), "kept"}), "1");
+  RunUntilBeforeADeadline(5s);
+  for (std::size_t field = 0; field < kValues; ++field) put(field);
+  ExpectItIsLateOnce();
+}
 
 TEST_F(SlowWorkers, AreRememberedByEachNewPrimary) {
   SetSpeed(kSlow);
