@@ -1,4 +1,4 @@
-# 10.60 to 10.62: the known misses of `targets`
+# 10.60 to 10.62: the known misses of `targets` (10.60 and 10.62 are open)
 
 **Found by** a review. `targets` passed with four figures that miss their aims, and no test or known issue showed them.
 
@@ -37,3 +37,17 @@ The promise is a lateness of 0.1, or a pool of 2.6. Advising 0.19 looks better o
 **10.62.** No rule that keeps the peak within 2 can meet the old aim. The targets are now the limits that had been recorded, 0.08 and 0.13, which are within 0.05 of a perfect rule. The promised bound was never passed.
 
 `targets` has no known misses any more. Seeds 1310001 to 1310005, run once, meet every target. The thinnest margins are four peaks of 1.99 against 2.
+
+## The old waves are back
+
+A review undid the change of workload above, and what rested on it. Tenants are chosen by their work and not by their size, so a wave on 30% of them is a fair workload, and a perfect rule would have passed on every seed that was drawn.
+The easier waves alone had closed 10.60.
+
+| bug | now | why |
+| --- | --- | --- |
+| 10.60 | four known misses, with ceilings just over 2.12%, 2.21%, 2.17% and 1.71 | A second run of seeds 1300001 to 1300003 gave those figures again. The first ceiling was 2.05% |
+| 10.61 | a target of 2.6, which those seeds meet at 2.58 | No rule can meet 2 |
+| 10.62, 30% of the hosts | a target of 0.13, which they meet at 0.128 | No rule can meet 0.05. On 500 databases it is 0.16, which stays an expected failure |
+| 10.62, a tenth | a known miss of 0.05 again, at 0.070 | A perfect rule needs only 0.041 |
+
+Each expected failure in `test_schedule_limits.py` now has a ceiling too, past which it really fails.

@@ -40,7 +40,7 @@ Counting a database's own missed slices gave 2.56 for 2.66, since a burst hits a
 
 ## What stays open
 
-These are as 0.3 left them. [The last section](#the-bounds-that-are-promised) says what is promised of each.
+These are as 0.3 left them. [The last section](#bounds-that-were-proposed) has a bound for each.
 
 **A catch-up beside a herd passes 2.** The herd from a wave peaks at 2 by itself. If it misses nothing and comes round in the window, the sum is up to 3.8. A fleet that has just begun to steer gives 2.4, and one that was
 all due at once 3.0. A missed slice does not know where other databases' herd lies. Turns by trigger for all steering slices made these 2.8 and 3.9, and leaving them the room that drifting ones leave made them 4.1 and 4.4.
@@ -79,7 +79,7 @@ times, and some wave puts its herd there. They would have to learn of it from th
 
 A pause while a cut's catch-up comes round again peaked at 4.4 times the new average.
 
-## The bounds that are promised
+## Bounds that were proposed
 
 **Repeated outages.** The promise was 2.1, or one fleet over the time that the outages leave open. Only a scheduler that knew them in advance could keep that. Take two histories that agree until the pool has been open for 0.3. In the first no more outages come, so the
 rate until then may not pass 2.1, and 0.37 of the fleet is left. In the second they leave only 0.05 more before the bound on lateness. The rest must then go at 7.4, where 2.9 was promised. With less left open it is higher without limit.
@@ -89,4 +89,5 @@ So no bound is promised there, and the figures above are given. They are not the
 
 **Close to a change of interval** it is 4.5, the worst of the sweeps. That is a measured bound. No rule that was tried lowers it, but nothing proves that none can.
 
-`tests/e2e/test_schedule_limits.py` holds a case of each to its bound, in place of the expected failures.
+**These were not kept as promises.** A review found that they are what this scheduler reaches, and not what any must. The argument on repeated outages shows that some history passes the old bound, not that these have to.
+The one on herds is about rules that go by what a database stores today. So the promises are 0.3's again, and 7.13 and 7.14 are open. `tests/e2e/test_schedule_limits.py` expects each case to miss its aim, and holds it to the figures above.

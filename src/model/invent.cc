@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numbers>
 #include <numeric>
 #include <span>
@@ -89,29 +88,6 @@ void AddWave(Scenario& scenario, double at, double tenants, double share, Random
     if (Random(seed + scenario.families[family].db).Chance(tenants)) {
       scenario.events.emplace(at, Burst{family, share});
     }
-  }
-}
-
-void AddWaveOnData(Scenario& scenario, double at, double data, double share, Random& random) {
-  std::vector<double> bytes(scenario.databases.size());
-  std::map<double, double> room_by_interval;
-  for (const Family& family : scenario.families) {
-    bytes[family.db] += static_cast<double>(family.bytes);
-    room_by_interval[scenario.databases[family.db].interval] +=
-        data * static_cast<double>(family.bytes);
-  }
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> lots;
-  lots.reserve(bytes.size());
-  for (std::uint32_t db = 0; db < bytes.size(); ++db) lots.emplace_back(random.Next(), db);
-  std::ranges::sort(lots);
-  std::vector<bool> hit(bytes.size());
-  for (const auto& [lot, db] : lots) {
-    double& room = room_by_interval[scenario.databases[db].interval];
-    hit[db] = bytes[db] < room + 1;
-    if (hit[db]) room -= bytes[db];
-  }
-  for (std::uint32_t family = 0; family < scenario.families.size(); ++family) {
-    if (hit[scenario.families[family].db]) scenario.events.emplace(at, Burst{family, share});
   }
 }
 

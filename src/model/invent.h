@@ -35,8 +35,5 @@ void AddScatteredBursts(Scenario& scenario, double at, double every, double shar
 
 // A burst in every family of a random share of the databases.
 void AddWave(Scenario& scenario, double at, double tenants, double share, Random& random);
-// The same, in random databases that hold this share of the bytes, among those of each interval. A
-// few tenants have much of a fleet, so 30% of them may hold far more or less than that.
-void AddWaveOnData(Scenario& scenario, double at, double data, double share, Random& random);
 
 }  // namespace neap::model

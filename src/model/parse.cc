@@ -274,8 +274,7 @@ class Parser {
   }
 
   void ReadWaves(Fields& fields, double at) {
-    const bool by_data = fields.Has("data");
-    const double hit = fields.Number(by_data ? "data" : "tenants", kShare);
+    const double tenants = fields.Number("tenants", kShare);
     const double share = fields.Number("share", kShare);
     const double room = kMostBursts - static_cast<double>(scenario_.events.size());
     const std::uint32_t times = fields.Count(
@@ -287,7 +286,7 @@ class Parser {
     const Random first = random_;
     for (std::uint32_t wave = 0; wave < times; ++wave) {
       if (same_tenants) random_ = first;
-      (by_data ? AddWaveOnData : AddWave)(scenario_, at + wave * every, hit, share, random_);
+      AddWave(scenario_, at + wave * every, tenants, share, random_);
     }
   }
 

@@ -17,7 +17,6 @@ using Measure = std::function<double(const Run&)>;
 
 constexpr std::size_t kBins = schedule::kBinsPerInterval;
 constexpr std::size_t kRetryBins = 1000;
-constexpr double kWave = 0.3;  // Of the fleet's bytes.
 constexpr double kNever = std::numeric_limits<double>::infinity();
 
 // Ranges of intervals include `first` and exclude `end`.
@@ -90,15 +89,9 @@ Json Bursts(double from) {
   return {{"at", from}, {"kind", "scattered_bursts"}, {"every", 1.5}, {"share", 1}};
 }
 
-// What a wave must cost goes by the square of its bytes, so those are fixed.
-Json Waves(double first, int times, double every = 1.5) {
-  return {{"at", first}, {"kind", "wave"}, {"data", kWave},
+Json Waves(double first, int times, double every = 1.5, double tenants = 0.3) {
+  return {{"at", first}, {"kind", "wave"}, {"tenants", tenants},
           {"share", 1},  {"times", times}, {"every", every}};
-}
-
-Json DailyJobs(double first) {
-  return {{"at", first}, {"kind", "wave"}, {"tenants", 0.09 / 7},
-          {"share", 1},  {"times", 56},    {"every", 1.0 / 7}};
 }
 
 Json With(Json json, const Json& changes) {
@@ -172,7 +165,7 @@ std::vector<Experiment> UnderWrites() {
         {"the same waste", 2, WastePercent(6, 14)}}},
       {"daily",
        14,
-       Coarse(Events({DailyJobs(6)})),
+       Coarse(Events({Waves(6, 56, 1.0 / 7, 0.09 / 7)})),
        {{"peak under daily jobs", 1.15, PeakOverIdeal(7, 14)},
         {"waste %, daily jobs", 2, WastePercent(7, 14)}}},
       {"clones",
@@ -211,8 +204,8 @@ std::vector<Experiment> UnderWrites() {
 
 // Earliest-deadline-first is worked out for a perfectly flat fleet, which no real one beats. With a
 // share f of a 2x pool for a time t, it is (1 - 2f) t late. With the interval cut to k, it is 1 -
-// k. With a share s of the fleet back from an outage, it is s / 2; but no rule that keeps
-// the peak within 2 takes less than s / (1 + s), so those targets are within 0.05 of that.
+// k. With a share s of the fleet back from an outage, it is s / 2. No rule that keeps the peak
+// within 2 takes less than s / (1 + s), which is 0.081 more for 30%.
 std::vector<Experiment> ThroughOutages() {
   const Json shorten = {{"at", 6}, {"kind", "set_interval"}, {"factor", 0.7}};
   const auto part = [](double hosts) { return With(PowerLoss(6, 1), {{"hosts", hosts}}); };
@@ -248,7 +241,7 @@ std::vector<Experiment> ThroughOutages() {
       {"part-overdue",
        8,
        Coarse(Events({part(0.1)})),
-       {{"lateness beyond EDF, a tenth of the hosts overdue", 0.08, BeyondEdfOnReturn(7)}}},
+       {{"lateness beyond EDF, a tenth of the hosts overdue", 0.05, BeyondEdfOnReturn(7)}}},
       {"third-overdue",
        8,
        Coarse(Events({part(0.3)})),
@@ -323,7 +316,7 @@ std::vector<Experiment> OnOtherPools() {
       size("two-waves", "two waves", 1.65, 10, Events({ample, Waves(6, 2)}), {.after = 6}, true),
       size("charged", "two waves that the pool does", 1.5, 10,
            With(Events({ample, Waves(6, 2)}), {{"charge_bursts", true}}), {.after = 6}, true),
-      // A pool of 2 would take more waste than larger waves can have: see journal/waves.md.
+      // No rule is on time on a pool of 2 with under 2% of waste: see journal/waves.md.
       size("five-waves", "five waves", 2.6, 12, Events({ample, Waves(4.5, 5)}), {.after = 6}, true),
       size("weekly", "weekly jobs on the same tenants", 1.3, 14, Events({ample, same_tenants}),
            {.after = 7}, true),

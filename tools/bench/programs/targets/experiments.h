@@ -1,9 +1,11 @@
 // targets/experiments.h: the scenarios that the scheduler is judged on, and what each must show.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cli/output.h"
@@ -43,6 +45,24 @@ struct Experiment {
 };
 
 [[nodiscard]] std::vector<Experiment> Experiments();
+
+// A figure that is known to miss its target, with why. One that gets worse is a new miss.
+// Each bug is in docs/known-issues.md, with an expected failure in test_schedule_limits.py.
+struct KnownMiss {
+  std::string_view label;
+  double at_most = 0;
+  std::string_view why;
+};
+
+inline constexpr std::array<KnownMiss, 5> kKnownMisses = {{
+    {"waste %, two waves on mixed intervals", 2.15,
+     "bug 10.60: the span holds both waves and the way home"},
+    {"waste %, over those eight", 2.25, "bug 10.60: the wave may hold well over 30% of the bytes"},
+    {"the same waste", 2.2, "bug 10.60: likewise"},
+    {"smallest pool, two waves", 1.75, "bug 10.60: likewise"},
+    {"lateness beyond EDF, a tenth of the hosts overdue", 0.08,
+     "bug 10.62: the rules that were tried need a peak over 2"},
+}};
 
 struct Fleet {
   int databases = 0;  // The bytes and workers are in proportion to Harbor's.

@@ -1,5 +1,6 @@
 // targets/main.cc: prints the scheduler's targets beside what each policy achieves on Harbor's
-// fleet, the worst of several seeds. Exits with 1 if the shipped policy misses one.
+// fleet, the worst of several seeds. Exits with 1 if the shipped policy misses one,
+// unless that miss is known.
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <cmath>
@@ -64,13 +65,14 @@ class Report {
     }
   }
 
-  // Returns whether the shipped policy met every target.
+  // Returns whether every target was met, or missed no worse than is known.
   bool Print() {
     progress_.Clear();
     cli::Table::Row header = {"experiment", "", "target"};
     for (const model::Rule rule : options_.rules) header.emplace_back(RuleName(rule));
     cli::Table table(std::move(header));
     bool met = true;
+    std::string notes = "! misses the target\n";
     for (const Experiment& experiment : experiments_) {
       const auto add = [&](const std::string& label, std::optional<double> target) {
         cli::Table::Row row = {experiment.name, label, target ? fmt::format("{:g}", *target) : ""};
@@ -78,15 +80,19 @@ class Report {
           const double worst = worst_.at({label, rule});
           row.push_back(std::isinf(worst) ? "never" : fmt::format("{:.3f}", worst));
           if (worst <= target.value_or(worst)) continue;
-          row.back() += " !";
-          met = met && rule != model::Rule::kSteer;
+          const auto* const miss = std::ranges::find(kKnownMisses, label, &KnownMiss::label);
+          const bool shipped = rule == model::Rule::kSteer;
+          const bool known = shipped && miss != kKnownMisses.end() && worst <= miss->at_most;
+          row.back() += known ? " ~" : " !";
+          if (known) notes += fmt::format("~ is a known miss. {}: {}\n", label, miss->why);
+          met = met && (known || !shipped);
         }
         table.Add(std::move(row));
       };
       if (experiment.sizing) add(experiment.sizing->label, experiment.sizing->target);
       for (const Figure& figure : experiment.figures) add(figure.label, figure.target);
     }
-    fmt::print("{}\n! misses the target\n", table.Text());
+    fmt::print("{}\n{}", table.Text(), notes);
     return met;
   }
 
