@@ -16,6 +16,11 @@ bool NamesLimit(std::string_view message) {
          message.find('\'') == std::string_view::npos;
 }
 
+// Redis would have done the command, so a script or a transaction must not go on without it.
+bool RedisLacks(std::string_view refusal) {
+  return NamesLimit(refusal) || refusal == collections::Incomplete().value().message;
+}
+
 constexpr std::size_t kShortReplyBytes = 64;
 
 // Other names for some of `first`.
@@ -77,7 +82,7 @@ void Call::Begin(Args words) {
 
 Result<> Call::Conclude(Result<> ran) {
   if (ran ? !out_of_room : ran.error().kind != ErrorKind::kInvalid) return ran;
-  past_limit = past_limit || ran || NamesLimit(ran.error().message);
+  past_limit = past_limit || ran || RedisLacks(ran.error().message);
   transaction.Undo(written_before);
   reply.Rewind(reply_start);
   if (ran) {

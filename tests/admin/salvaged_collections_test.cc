@@ -4,6 +4,7 @@
 #include "admin/salvage.h"
 #include "collections/stream.h"
 #include "engine/members.h"
+#include "redis/client.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -315,6 +316,29 @@ TEST_P(UnfinishedSalvage, SoDoesTheNextPrimaryOnceACountHasFailed) {
   EXPECT_THAT(rig_.Do(0, {"HLEN", "hash"}), testing::HasSubstr("has yet to finish"));
   rig_.world().RunFor(10s);
   EXPECT_LT(Count("hash"), kMembers);
+}
+
+TEST_P(UnfinishedSalvage, AScriptThatItRefusesChangesNothing) {
+  GiveUpFiles();
+  for (const std::string how : {"call", "pcall"}) {
+    const std::string script =
+        fmt::format("redis.call('SET', 'half', 'done') return redis.{}('XLEN', 'stream')", how);
+    EXPECT_THAT(rig_.Do(0, {"EVAL", script, "0"}), testing::HasSubstr("has yet to finish"));
+    EXPECT_EQ(rig_.Do(0, {"EXISTS", "half"}), "0") << how;
+  }
+}
+
+TEST_P(UnfinishedSalvage, NorDoesATransactionWithAWriteThatItRefuses) {
+  GiveUpFiles();
+  sim::World& world = rig_.world();
+  redis::Client client(rig_.desk().runtime(), rig_.desk().network(), "host-0:1");
+  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", 5s)));
+  ASSERT_TRUE(world.Run(client.Call({"MULTI"}, 5s)));
+  ASSERT_TRUE(world.Run(client.Call({"SET", "half", "done"}, 5s)));
+  ASSERT_TRUE(world.Run(client.Call({"RPUSH", "list", "~"}, 5s)));
+  EXPECT_THAT(world.Run(client.Call({"EXEC"}, 5s)).value().text,
+              testing::HasSubstr("transaction changed nothing"));
+  EXPECT_EQ(rig_.Do(0, {"EXISTS", "half"}), "0");
 }
 
 TEST_P(UnfinishedSalvage, NoDeletedConsumerComesBack) {
