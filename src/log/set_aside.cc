@@ -46,9 +46,9 @@ Task<Result<>> PutBar(io::Disk& disk) {
   co_return co_await disk.SyncFolder(kCheckpointFolder);
 }
 
-// One that a crash brings back is removed by the next start.
 Task<Result<>> RemoveBar(io::Disk& disk) {
-  return files::RemoveIfThere(disk, CheckpointPath(kBar));
+  NEAP_CO_TRY(co_await files::RemoveIfThere(disk, CheckpointPath(kBar)));
+  co_return co_await SyncIfThere(disk, kCheckpointFolder);
 }
 
 // Some file systems have no hard links.

@@ -99,6 +99,18 @@ TEST_P(IncompleteFolder, OrUntilItIsDropped) {
   EXPECT_THAT(rig.Search("secret-"), IsEmpty());
 }
 
+// Otherwise a power loss could bring it back, and version 0.3 would refuse a sound folder.
+TEST_P(IncompleteFolder, TheFileThatBarsOlderVersionsThenGoesForGood) {
+  MakeItTheOnlyReplica();
+  StopInMidCopy();
+  Start();
+  const auto bar = testing::Contains(HasSubstr("checkpoints/ffffffffffffffff"));
+  ASSERT_THAT(disk.Search(""), bar);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(2s);
+  EXPECT_THAT(disk.Search(""), Not(bar));
+}
+
 TEST_P(IncompleteFolder, ANeighboursPurgeWaitsForIt) {
   MakeItTheOnlyReplica();
   const catalog::Database model = rig.Record();
