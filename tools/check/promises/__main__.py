@@ -1,6 +1,6 @@
 """Holds Neap to PROMISES.md, by what clients send and get back while real nodes fail.
 
-    python3 -m tools.check.promises            one trial with a random seed, of about eight minutes
+    python3 -m tools.check.promises            one trial with a random seed, of about ten minutes
     ... --seed 7 --neap PATH    a seed fixes the faults and the requests, but not their timing
     ... --only roll_back        aims at some faults, drills or chores, by their functions' names
     ... --judge RECORD          judges a saved record again

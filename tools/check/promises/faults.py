@@ -35,6 +35,7 @@ from .wire import ETCD, HOSTS, NODES, WORKERS
 Fault = contextlib.AbstractContextManager[Any]
 
 MINUTE, DAY = 60, 86400
+CLOCK_DOUBT_S = 2.5  # So that two clocks are never wrong together, as far as any host can tell.
 
 
 def both_ways(side: Sequence[str], others: Sequence[str]) -> list[tuple[str, str]]:
@@ -107,6 +108,28 @@ class Levers:
             self.fleet.signal(signal.SIGSTOP, *nodes)
             yield
             self.fleet.signal(signal.SIGCONT, *nodes)
+
+    @contextlib.contextmanager
+    def stood_still(self, host: str, chance: random.Random) -> Iterator[None]:
+        """As a virtual machine is paused: it hears no node, and its clocks stop. Its clients reach
+        it before its peers do. The wall clock may be right at once, or be put right later."""
+        knobs, clock = self.fleet.knobs[host], ["clock"] * chance.randrange(2)
+        with self.fault("machine paused", [host]) as free:
+            if not free:
+                yield
+                return
+            with self.fault("wrong clock", clock, f"{host} stands", using="clock") as wall_too:
+                self.fleet.freeze(host)
+                began_ns = time.monotonic_ns()
+                with self.fleet.cut(both_ways([host], NODES), 100):
+                    yield
+                    knobs.lose_time(time.monotonic_ns() - began_ns, bool(wall_too))
+                    self.fleet.signal(signal.SIGCONT, host)
+                    time.sleep(chance.choice((0.05, 0.3)))
+                if wall_too:
+                    time.sleep(chance.uniform(0, 2))
+                    knobs.regain_wall_time()
+                    time.sleep(CLOCK_DOUBT_S)
 
     @contextlib.contextmanager
     def cut(
@@ -188,9 +211,7 @@ class Levers:
             yield
             if free:
                 self.fleet.knobs[host].skew(0)
-                time.sleep(
-                    2.5
-                )  # So that two clocks are never wrong together, as far as any host can tell.
+                time.sleep(CLOCK_DOUBT_S)
 
 
 class Mishaps:
@@ -248,6 +269,9 @@ class Mishaps:
 
     def pause_a_host(self, chance: random.Random) -> Fault:
         return self.levers.paused([chance.choice(HOSTS)])
+
+    def pause_a_machine(self, chance: random.Random) -> Fault:
+        return self.levers.stood_still(chance.choice(HOSTS), chance)
 
     def pause_some_nodes(self, chance: random.Random) -> Fault:
         return self.levers.paused(chance.sample(NODES, 3))

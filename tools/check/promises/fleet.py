@@ -49,7 +49,7 @@ def until(attempt: Callable[..., Any], seconds: float, pause: float = 0.1) -> An
 class Knobs:
     """One host's side of shim.c."""
 
-    RULES, SPANS, END = 32, 32 + 8 * 128, 32 + 8 * 128 + 2048 * 40
+    RULES, SPANS, END = 48, 48 + 8 * 128, 48 + 8 * 128 + 2048 * 40
 
     def __init__(self, path: str, sync_us: int) -> None:
         self.path, self.lock = path, threading.Lock()
@@ -60,6 +60,14 @@ class Knobs:
 
     def skew(self, seconds: int) -> None:
         self.bytes[:8] = struct.pack("q", seconds)
+
+    def lose_time(self, lost_ns: int, wall_too: bool) -> None:
+        """Only while the host is frozen."""
+        stood_ns, = struct.unpack_from("q", self.bytes, 32)
+        self.bytes[32:48] = struct.pack("2q", stood_ns + lost_ns, lost_ns * wall_too)
+
+    def regain_wall_time(self) -> None:
+        self.bytes[40:48] = bytes(8)
 
     def hits(self) -> int:
         return int(struct.unpack_from("q", self.bytes, 16)[0])
@@ -199,6 +207,11 @@ class Fleet:
 
     # Processes
 
+    def serving_words(self, node: str, machine: str, setup: str = "setup") -> list[str]:
+        program = self.earlier_program if node in self.on_earlier_program else self.program
+        config = f"{self.scratch}/{setup}/machines/{ADDRESS[node]}/{node}.toml"
+        return [*self._on(machine), program, "serve", node.split("-")[0], "--config", config]
+
     def _serve(self, node: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
         environment = dict(os.environ, GOMAXPROCS="2", NEAP_DUMPABLE="true")
         if node in HOSTS:
@@ -207,13 +220,10 @@ class Fleet:
                                ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0")
         if machine != node:
             del environment["KNOBS"]
-        program = self.earlier_program if node in self.on_earlier_program else self.program
-        config = f"{self.scratch}/setup/machines/{ADDRESS[node]}/{node}.toml"
         with open(f"{self.logs}/{machine}.log", "ab") as log:
             return subprocess.Popen(
-                [*self._on(machine), program, "serve", node.split("-")[0], "--config", config,
-                 *flags], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
-                start_new_session=True)
+                [*self.serving_words(node, machine), *flags], stdin=subprocess.DEVNULL, stdout=log,
+                stderr=log, env=environment, start_new_session=True)
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
@@ -365,9 +375,10 @@ class Fleet:
 
     # Asking
 
-    def command(self, *words: Any) -> list[str]:
+    def command(self, *words: Any, setup: str = "setup") -> list[str]:
         program = self.earlier_program if self.on_earlier_program else self.program
-        return [program, *map(str, words), "--json", f"--cluster={self.scratch}/setup/cluster.json"]
+        cluster = f"--cluster={self.scratch}/{setup}/cluster.json"
+        return [program, *map(str, words), "--json", cluster]
 
     def neap(self, *words: Any, limit: float = 60) -> tuple[int | None, Any, str]:
         """Runs an operator's command, and kills it after `limit` seconds. Returns its exit code,

@@ -15,6 +15,7 @@ from . import cells, chores, drills, faults, record, steady, sweeper, tenants, w
 from .fleet import RESTLESS, Fleet, shell, until
 from .lasting import Lasting
 from .mixups import Mixups
+from .safeguards import Safeguards
 from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
 
@@ -109,6 +110,7 @@ class Trial:
                 self.roll_forward()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
+            self.try_safeguards()
             finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
             if finishing:
@@ -281,6 +283,14 @@ class Trial:
             self.pen.say(f"drill: {(drill := deck[number % len(deck)]).__name__}")
             drill(self.chance_for("drill", number))
             self.recover(drill.__name__, time.time())
+
+    def try_safeguards(self) -> None:
+        for drill in Safeguards(self).deck():
+            if not self.options.only or drill.__name__ in self.options.only:
+                self.pen.say(f"drill: {drill.__name__}")
+                drill(self.chance_for("drill", drill.__name__))
+                self.recover(drill.__name__, time.time())
+                self.settle(verify=False)
 
     def roll_forward(self) -> None:
         """Restarts one node at a time on the new program. The cluster keeps its old format."""

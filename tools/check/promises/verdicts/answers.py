@@ -161,6 +161,10 @@ def expiry(hearing: Hearing) -> None:
             ):
                 hearing.broken(promises, f"{about}, and is gone at {hearing.at(look['t1'])}")
             gone = gone or not look["reply"]
+            if wrong_clock and not hearing.faults_during(life["t0"], life["t1"], "wrong clock"):
+                hearing.checked("W27", "looks at keys from before a clock went wrong")
+                if look["reply"] and look["t0"] > life["t1"] + life["seconds"] + EXPIRY_SLACK_S:
+                    hearing.broken("W27", f"{about}, and is there at {hearing.at(look['t0'])}")
 
 
 def messages(hearing: Hearing) -> None:

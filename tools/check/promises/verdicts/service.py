@@ -110,7 +110,8 @@ def rest(hearing: Hearing) -> None:
             "W8" * bool(re.search("flipped|damaged", fault["kind"]))
             + " W22" * bool(re.search("disk (emptied|rolled)", fault["kind"]))
             + " S8" * ("full" in fault["kind"])
-            + " W20" * ("clock" in fault["kind"]),
+            + " W20" * ("clock" in fault["kind"])
+            + " W26" * (fault["kind"] == "machine paused"),
             "faults",
         )
     for one in hearing.events["count"]:
@@ -121,5 +122,5 @@ def rest(hearing: Hearing) -> None:
     if hearing.evidence.get("B1") or hearing.evidence.get(
         "B3"
     ):  # These rest on the same histories.
-        for promise in ("B1", "B2", "W1", "W8", "W22"):
+        for promise in ("B1", "B2", "W1", "W8", "W22", "W26"):
             hearing.counts.pop(promise, None)
