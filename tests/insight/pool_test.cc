@@ -91,5 +91,11 @@ TEST_F(PoolFigures, AChangeIsWeighedBeforehand) {
   EXPECT_THAT(CostOf({.slice_bytes = 128 * kMiB}, survey_).text, HasSubstr("rewritten at once"));
 }
 
+TEST(AWorkerThatHasTimedNoJob, IsTakenToRunAtItsCap) {
+  admin::Survey survey = WellFleet(3, 1, 1);
+  survey.workers[0].stats->rate_bytes_per_s = kKiB;
+  EXPECT_EQ(AssessPool(survey).job_speed, kKiB);
+}
+
 }  // namespace
 }  // namespace neap::insight
