@@ -4,6 +4,8 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <system_error>
 
 #include "os/files.h"
 
@@ -245,10 +247,17 @@ Result<> Custody::Rename(const std::string& from, const std::string& to) {
 Result<> Custody::Remove(const std::string& name) {
   const Claim claim(*this, {name});
   NEAP_TRY(CheckOwn(name));
-  const Result<> removed = Unlink(name);
+  Result<> removed = Unlink(name);
+  if (!removed && removed.error().kind != ErrorKind::kNotFound) return removed;
+  // Finding nothing in a folder that a copy has replaced does not show that the file is gone.
+  std::error_code ignored;
+  const bool in_copy = !removed && std::filesystem::exists(folder_.Full(name), ignored) &&
+                       !folder_.InPlace().value_or(false);
   const Lock lock(mutex_);
-  if (removed || removed.error().kind == ErrorKind::kNotFound) own_.erase(name);
-  return removed;
+  own_.erase(name);
+  if (!in_copy) return removed;
+  return Fail(ErrorKind::kSystem, "{} is in a folder that has replaced the one that was opened",
+              folder_.Full(name));
 }
 
 Result<std::vector<io::FolderEntry>> Custody::List(const std::string& name) {

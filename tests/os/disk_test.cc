@@ -251,6 +251,18 @@ TEST_F(DiskTest, AReplacedOrRemovedFileStaysReadable) {
   EXPECT_EQ(Do(second->Read(0, 9, Lane::kRead)).view(), "2nd");
 }
 
+TEST_F(DiskTest, AFileIsNotGoneWhileACopyInItsFoldersPlaceHasIt) {
+  const std::filesystem::path node = folder() / "a/node";
+  const std::filesystem::path copy = node.string() + ".copy";
+  Put("f", "deleted");
+  std::filesystem::copy(node, copy, std::filesystem::copy_options::recursive);
+  std::filesystem::remove_all(node);
+  std::filesystem::rename(copy, node);
+  EXPECT_THAT(runtime.Run(disk->Remove("f")), FailsWith(ErrorKind::kSystem, "has replaced"));
+  EXPECT_THAT(runtime.Run(disk->Remove("none")), FailsWith(ErrorKind::kNotFound, "node/none"));
+  EXPECT_TRUE(std::filesystem::exists(node / "f"));
+}
+
 TEST_F(DiskTest, ListsFilesByName) {
   Do(disk->CreateFolder("d"));
   Do(disk->CreateFolder("d"));
