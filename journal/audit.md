@@ -769,3 +769,54 @@ Someone else repeated it on 6a588b0. Each seed ran once, side by side, at a load
 | 11104 | from 0.2 | 248,474 | 83 | 68 | 11 | S9 as the saved list words it, though the judge excuses it: bug 9.14 |
 
 Of 159 cases, 158 held. That of 4.5 was not ready. Five testers of the fixes found sixteen more faults, seven of them caused by those fixes. What mended them came after this audit.
+
+## The thirteenth audit: format 4
+
+Someone who wrote none of the fixes ran each seed once, two at a time, at a load average of 45 to 70 on 32 cores.
+
+| seed | program | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 13001 | a989d78 | before the new drills | 246,378 | 92 | 69 | 10 | none |
+| 13002 | a989d78 | likewise, from 0.3 | 273,718 | 97 | 70 | 9 | none |
+| 13003 | 3db500a | the new drills alone | 56,477 | 6 | 37 | 54 | none. It was cut short: a drill gave `db show` a flag that it lacks |
+| 13004 | 3db500a | the rest of them, and a storm of paused machines | 52,950 | 22 | 54 | 37 | none |
+| 13005 | 0.3 | a control, with core files allowed | 21,211 | 6 | 40 | 49 | W26 and P11, as they should be |
+| 13006 | 39a6469 | `--crowded` | 335,621 | 115 | 76 | 13 | P3 and P8, for under a second: [12.120](bugs/12.120-a-file-in-a-copy.md) |
+| 13007 | 39a6469 | from 0.3 | 336,128 | 132 | 77 | 14 | none |
+
+On a989d78, 155 of the 159 cases of earlier bugs held, and 21 of the 22 for this version's wrong answers. The other five [need an old format](old-formats.md#checks-that-needed-an-old-format).
+
+### What the audit gained
+
+A host can now be paused with its clocks standing still, in a drill and in the storm. In the drill, version 0.3 gave six stale answers to seven commands, and this version none.
+Each trial also checks S17, P11, C5, T2, T5 and T6. Of those checks, only P11's has been seen to fail. The list has eleven more promises, of which a trial checks W26 and W27.
+
+B6 and B11 are still checked only in the simulator and by unit tests. The first needs 100,000 slices. For the second, a trial's retries are at most 90 ms apart, and no record has their times.
+
+### Promises that had fallen below the list
+
+On a989d78, `docs/promises.md` called four open bugs limits. Each is a known issue again.
+
+| promise | what the page excused | why that was wrong |
+| --- | --- | --- |
+| B4 | workers that slow down, and bursts on large collections | That is bug 8.52. |
+| B7 | nothing, but the test of 10.60 had an easier wave | The old wave still wasted 2.06%, and the new one 1.96%. |
+| B10 | a peak of 4.5 near a change of interval | Nothing shows that no scheduler does better. |
+| B10 | peaks of 3 to 7 through repeated outages | Some history must pass 2.1, but those figures are not the least. |
+
+A log that was set aside was also deleted after N/4, though it could be a lone replica's only copy. It is now [kept](bugs/12.40-a-log-that-is-set-aside.md).
+
+What stays below the list is deliberate:
+
+- W25: an upgrade from 0.1 or 0.2 needs a stop.
+- S6: a database with one replica needs etcd.
+- B4: on slow disks and links, deadlines are promised from an interval of 20 minutes.
+- B4: five waves in a row may make a rewrite 0.1 N late.
+- C5: a `purged_through` that goes by one machine's clock is unknown after a reboot.
+- P1: what can't be divided of a damaged log stays while it may be a replica's only copy.
+
+### The tests that went with formats 1 and 2
+
+The audit and the fault run lost no check, and several excuses. Their backups now pass `--yes`, so they never meet the refusal of a repeat.
+One removed test covered a rule that is still there: a worker that has timed no job is taken to run at its cap. It is back.
+Most tests run at the newest format, so format 3 is now covered mainly by the simulation and the runs from 0.3.
