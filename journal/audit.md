@@ -783,6 +783,8 @@ Someone who wrote none of the fixes ran each seed once, two at a time, at a load
 | 13005 | 0.3 | a control, with core files allowed | 21,211 | 6 | 40 | 49 | W26 and P11, as they should be |
 | 13006 | 39a6469 | `--crowded` | 335,621 | 115 | 76 | 13 | P3 and P8, for under a second: [12.120](bugs/12.120-a-file-in-a-copy.md) |
 | 13007 | 39a6469 | from 0.3 | 336,128 | 132 | 77 | 14 | none |
+| 13008 | 3373ea5 | | 325,632 | 96 | 76 | 14 | none |
+| 13009 | 3373ea5, with 12.120 mended | `--crowded`, aimed at 12.120: 21 copies put in place | 246,081 | 80 | 58 | 32 | none |
 
 On a989d78, 155 of the 159 cases of earlier bugs held, and 21 of the 22 for this version's wrong answers. The other five [need an old format](old-formats.md#checks-that-needed-an-old-format).
 
