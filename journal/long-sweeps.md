@@ -87,3 +87,22 @@ A review compared the trial with that of 0d45019. Four checks that had grown loo
 | A host with two folders lost a label only if a copy could be spared | It loses one at any time. If no copy could be spared, recovery may wait for the operator, as every recovery once did. Without that, 6 seeds in 1,000 failed, since a host [does without such a folder](../docs/disks.md#several-disks) |
 | A folder that was given up and came back was wiped before its host saw it | The host must refuse it first |
 | No folder was given up while it was on another host | In half of the swaps one is, if that would be the only loss |
+
+## The sweeps of format 4
+
+These were the first to have confirmed reads, pauses with clocks that stand still, the new clocks, set-aside logs and the new deadlines all together.
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| e0fcf7e | 4000000 to 4002499 | 4001491: a time to live ended late, [12.80](bugs/12.80-drift-taken-for-a-step.md). Fixed, but for its variant 12.81 |
+| 39a6469, with the fix of 12.80 | 4010000 to 4010999 | none |
+| f1d18c1 | 4020000 to 4021249 | 4020164: a refused script kept its write, [12.82](bugs/12.82-half-a-script-in-a-salvage.md). 4021191: a removal was not synced, [12.83](bugs/12.83-an-unsynced-bar.md). Both fixed |
+| 4b024c1 | 4030000 to 4030999 | none |
+| b414a03 | 4040000 to 4042249 | none |
+
+None lost a write, and none of the 8,000 failed by lateness or a slow recovery. About one in 1,400 did at c50e703. No seed of 11.12 to 11.14 was traced again, so that does not show them fixed.
+
+42 of the 248 rare paths never ran. New among them are a database's time running on after its only clock is set back, and a rewrite that leaves out a burst.
+
+Of the planted bugs, 25 of the 26 that `host_test` must catch were run. Two got through, [since reads were confirmed](confirmed-reads.md): `count-a-lease-from-its-answer`, whose test no longer kept a lease renewed,
+and `log-an-abandoned-forward`, which a call back hid from its test. Both are caught again. The planted bugs of other parts were not run.
