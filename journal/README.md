@@ -63,6 +63,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
+| [Three benchmarks](wide-mixed-cold.md) | Derive each key's contents from two counts, so that every answer is known | Baselines for every family of commands, a realistic mix and cold data |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
 
 ## Operating
