@@ -20,16 +20,16 @@ Only the form of a `SCAN` page and of a stream id is checked. `DBSIZE` is left o
 ## What is weak
 
 - **Kvrocks's writes in `wide` are not its best.** About 850 a second on 256 connections is what a `WAIT` that nearly always runs to its limit gives. With one leader, `cores-set` gets 30,000. The cause is not known.
-- `mixed` can stop low. Two unlucky first probes cap it at 10,800, as happened to the writing mix at 8e7fc0a. Take that figure as a lower bound.
+- `mixed` can stop low. Two unlucky first probes cap it at 10,800, as happened to the writing mix at 3eb4e98. Take that figure as a lower bound.
 - `mixed` and `cold-1kb` have one run each. `cold-100b`, and cgroups of version 2, have not been run.
 
 ## `wide`, kind by kind
 
-Three alternated runs of 0.4 s for each kind, on a 32-vCPU AMD EPYC VM with one disk. The peers ran beside c50e703, and both versions' ratios use those runs. 8e7fc0a is the first commit to confirm reads.
-The VM waited for its host's processors for 55, 27 and 0.5 s in c50e703's runs, of about 1,000 CPU-seconds each, and for 4.7, 0.2 and 0.4 s in the others. In `mixed` it waited 21 s with c50e703, and 1.7 with 8e7fc0a.
+Three alternated runs of 0.4 s for each kind, on a 32-vCPU AMD EPYC VM with one disk. The peers ran beside c50e703, and both versions' ratios use those runs. 3eb4e98 is the first commit to confirm reads, and was timed just before its last rebase.
+The VM waited for its host's processors for 55, 27 and 0.5 s in c50e703's runs, of about 1,000 CPU-seconds each, and for 4.7, 0.2 and 0.4 s in the others. In `mixed` it waited 21 s with c50e703, and 1.7 with 3eb4e98.
 A cell has thousands of requests a second, as the median and range, and then the microseconds of CPU that all the server's processes spend on each.
 
-| kind | c50e703 | 8e7fc0a | Valkey | Kvrocks |
+| kind | c50e703 | 3eb4e98 | Valkey | Kvrocks |
 | --- | --- | --- | --- | --- |
 | GET | 340 (324 to 358); 19 | 147 (123 to 148); 34 | 195 (183 to 249); 31 | 258 (180 to 293); 31 |
 | MGET of 10 | 262 (216 to 290); 28 | 115 (97.9 to 133); 49 | 181 (171 to 213); 35 | 136 (105 to 160); 58 |
@@ -105,4 +105,4 @@ A cell has thousands of requests a second, as the median and range, and then the
 | SET 100 KB, pipeline 16 | 4.24 (4.19 to 4.33); 898 | 4.1 (3.98 to 4.19); 947 | 3.11 (2.87 to 3.9); 603 | 1.08 (1.04 to 1.13); 2,384 |
 | forwarded SET 100 KB, pipeline 16 | 3.22 (3.1 to 3.4); 1,188 | 3.15 (2.78 to 3.33); 1,209 |  |  |
 
-A lone `SET` takes 613 us (606 to 740) at c50e703, and 733 (676 to 779) at 8e7fc0a. With 100 B, it logs 129 bytes, a lone `ZADD` about 2,200, and an `XADD` 1,300.
+A lone `SET` takes 613 us (606 to 740) at c50e703, and 733 (676 to 779) at 3eb4e98. With 100 B, it logs 129 bytes, a lone `ZADD` about 2,200, and an `XADD` 1,300.
