@@ -786,6 +786,8 @@ Someone who wrote none of the fixes ran each seed once, two at a time, at a load
 | 13008 | 3373ea5 | | 325,632 | 96 | 76 | 14 | none |
 | 13009 | 3373ea5, with 12.120 mended | `--crowded`, aimed at 12.120: 21 copies put in place | 246,081 | 80 | 58 | 32 | none |
 | 13010 | 82ef90d | half as long | 200,828 | 69 | 71 | 19 | none |
+| 13101 | 19fc9c7 | | 374,195 | 118 | 77 | 13 | none |
+| 13102 | 19fc9c7 | from 0.3 | 404,361 | 132 | 78 | 12 | none |
 
 On a989d78, 155 of the 159 cases of earlier bugs held, and 21 of the 22 for this version's wrong answers. The other five [need an old format](old-formats.md#checks-that-needed-an-old-format).
 
