@@ -28,7 +28,10 @@ def load(redis_server):
 def small(ingredient):
     """With few keys, and short ones trimmed, so that each is soon used in every way."""
     dataset = ingredient.dataset
-    return replace(ingredient, dataset=replace(dataset, keys=6, trim_to=min(dataset.trim_to, 8)))
+    # A fast machine would otherwise grow those few strings past the limit on values.
+    items = min(ingredient.items, 3) if ingredient.command == "APPEND" else ingredient.items
+    return replace(ingredient, items=items,
+                   dataset=replace(dataset, keys=6, trim_to=min(dataset.trim_to, 8)))
 
 
 COLD = cold.data_of(SETTING, 100)
