@@ -247,7 +247,10 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     const Result<> ran = co_await body(attempt);
     RunFacts run{.hold = series.hold, .first = first};
     if (attempt.has_writes()) run.worked = attempt.Age() - attempt.gave_way_for();
-    if (meter.starved() || !(attempt.torn() || attempt.barged())) {
+    // A refusal may rest on reads from two moments, such as a list's head and its vanished page.
+    const bool misled = !ran && ran.error().kind == ErrorKind::kInvalid &&
+                        series.hold == Hold::kNobody && attempt.overtaken() && attempt.Outdated();
+    if (meter.starved() || !(misled || attempt.torn() || attempt.barged())) {
       NEAP_CO_TRY(ran);
       NEAP_CO_TRY(attempt.CheckSizes());
       if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
@@ -259,6 +262,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       // Any number of others may have been let in with it, and have logged while it waited.
       run.needs_room = large && (turn.held() || attempt.overtaken());
       Examine(attempt, turn, run);
+      run.torn |= misled;
       verdict = Decide(run);
       if (verdict.step == kAwaitTurn) {
         co_await turn.Take(writers);
@@ -280,7 +284,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
-    if (run.torn) Rare<"engine: a very large entry came during a transaction">();
+    if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
     Rare<"engine: transaction run again">();
     ++context.shared.counters.transactions_rerun;
