@@ -161,7 +161,7 @@ class Hosts {
     };
 
     const double start_s = Seconds();
-    table::Writer writer(workload_.compression, kNewestFormat);
+    table::Writer writer(workload_.compression);
     const table::FlushStyling styling(workload_.compression, kGiB, std::move(below));
     if (writes.size() >= styling.least_bytes().value_or(UINT64_MAX)) {
       const auto style = styling.Choose(styling.TakeSample(starts.size(), entry_at));
