@@ -1,8 +1,9 @@
-// redis/info.h: what INFO says without asking the database.
+// redis/info.h: INFO, whose figures are the tenant's own.
 #pragma once
 
 #include <string>
 
+#include "base/task.h"
 #include "redis/text.h"
 
 namespace neap::redis {
@@ -11,5 +12,7 @@ struct Session;
 
 // The sections that these words ask for. A script has no session, and is told less.
 [[nodiscard]] std::string InfoText(Args wanted, const Session* session);
+// It brings the figures up to date first.
+Task<> Info(Session& session, Args args);
 
 }  // namespace neap::redis

@@ -1,0 +1,146 @@
+#include "admin/site_restore.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/admitter.h"
+#include "admin/upgrade.h"
+#include "archive/inventory.h"
+
+namespace neap::admin {
+namespace {
+
+using archive::Vault;
+using catalog::Database;
+
+constexpr std::size_t kDatabasesAtOnce = 8;
+
+Task<std::string> Describe(const Vault& vault) {
+  const auto all = co_await TakeInventory(vault, [] {});
+  Instant newest{};
+  for (const auto& [name, one] : all.value_or(archive::Inventory{}))
+    newest = std::max(newest, one.newest);
+  co_return fmt::format("{:016x} ({})", vault.settings().id,
+                        !all           ? all.error().message
+                        : all->empty() ? "empty"
+                                       : "last written at " + FormatTime(newest));
+}
+
+Task<Result<Vault>> FindArchive(Cluster& cluster, std::shared_ptr<io::ObjectStore> store,
+                                const SiteRestore& request) {
+  const std::string& url = request.store.url;
+  const auto open = [&](std::uint64_t id) {
+    return Vault(cluster.runtime(), store, {id, request.store, request.key});
+  };
+  NEAP_CO_LET(std::set<std::uint64_t> ids, co_await open(0).ListArchives());
+  if (const auto& own = cluster.directory().settings().archive) ids.erase(own->id);
+  if (request.id) std::erase_if(ids, [&](std::uint64_t id) { return id != request.id; });
+  std::vector<Vault> opened;
+  Result<> refused = Fail(ErrorKind::kNotFound, "{} has no {}archive of another cluster", url,
+                          request.id ? "such " : "");
+  for (const std::uint64_t id : ids) {
+    const Vault vault = open(id);
+    const Result<> fits = co_await vault.CheckLabel();
+    if (!fits && fits.error().kind != ErrorKind::kDamaged) co_return Failure(fits.error());
+    if (fits) {
+      opened.push_back(vault);
+    } else {
+      refused = Fail(ErrorKind::kInvalid, "that key opens no archive in {}: {}", url,
+                     fits.error().message);
+    }
+  }
+  if (opened.empty()) co_return Failure(refused.error());
+  if (opened.size() == 1) co_return opened.front();
+  std::vector<std::string> choices;
+  choices.reserve(opened.size());
+  for (const Vault& vault : opened) choices.push_back(co_await Describe(vault));
+  co_return Fail(ErrorKind::kInvalid, "{} has several clusters' archives. Choose one with --id: {}",
+                 url, fmt::join(choices, ", "));
+}
+
+Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std::string& name,
+                                 const archive::Bearer& found, const std::string& place,
+                                 bool& existed) {
+  NEAP_CO_LET(Database model, found.record);
+  model.archiving = {};
+  if (found.excluded) model.archiving.state.off_since = cluster.runtime().WallTime();
+  if (found.left) {
+    NEAP_CO_LET(const Password untold, MakePassword({}, cluster.runtime().random()));
+    model.passwords = {untold.hash};
+  }
+  const Result<Database> copy =
+      co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
+  if (!copy && copy.error().kind != ErrorKind::kNotFound) co_return Failure(copy.error());
+  std::optional<Instant> begun;
+  if (copy && !copy->dropped) {
+    NEAP_CO_LET(begun, co_await RestoredMoment(cluster, copy->id, model.id));
+    if (!begun || *begun > found.newest + 24h || *begun < model.created - 24h)
+      co_return Taken(name);
+    existed = !copy->origin;
+    if (existed) co_return *begun;
+  }
+  NEAP_CO_LET(archive::Routes routes, co_await FindRoutes(vault, model.id, name, begun));
+  const RestoreTarget target{name, {}, std::move(model), place};
+  NEAP_CO_LET(const Restored restored,
+              co_await RestoreMoment(cluster, vault, std::move(routes), target));
+  co_return restored.moment;
+}
+
+std::string Caution(const archive::Bearer& found) {
+  if (found.left) {
+    return "it left the archive then, and its password may have been replaced since. Give it one "
+           "with `neap db set`";
+  }
+  return found.record && found.record->live_import ? "its import was never finished" : "";
+}
+
+// Whether an earlier run restored it, and it has been dropped since.
+Task<bool> WasDroppedHere(Cluster& cluster, const std::string& name, const archive::Bearer& found) {
+  const Result<Database> last =
+      co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
+  if (!found.record || !last || !last->dropped || last->origin) co_return false;
+  co_return (co_await RestoredMoment(cluster, last->id, found.record->id))
+      .value_or(std::nullopt)
+      .has_value();
+}
+
+}  // namespace
+
+Task<Result<SiteRestored>> RestoreSite(Cluster& cluster, archive::OpenStore open_store,
+                                       SiteRestore request) {
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV4, "the archive"));
+  NEAP_CO_LET(auto store, open_store(request.store));
+  NEAP_CO_LET(const Vault vault, co_await FindArchive(cluster, std::move(store), request));
+  std::size_t count = 0;
+  const auto progress = [&] { cluster.Report(fmt::format("looked at {} databases", ++count)); };
+  NEAP_CO_LET(const archive::Inventory all, co_await TakeInventory(vault, progress));
+
+  std::set<std::string> chosen(request.names.begin(), request.names.end());
+  for (const auto& [name, one] : all) {
+    if (request.names.empty()) chosen.insert(name);
+  }
+  const std::vector<std::string> names(chosen.begin(), chosen.end());
+  SiteRestored outcome{request.place_of(vault.Url())};
+  const auto restore = [&](std::size_t i) -> Task<Result<>> {
+    const std::string& name = names[i];
+    const auto found = all.find(name);
+    if (request.names.empty() &&
+        (found->second.dropped || co_await WasDroppedHere(cluster, name, found->second))) {
+      outcome.dropped.push_back(name);
+      co_return {};
+    }
+    SiteRestored::Database& one = outcome.databases[name];
+    one.moment = Fail(ErrorKind::kNotFound, "the archive has no database named '{}'", name);
+    if (found != all.end())
+      one.moment =
+          co_await RestoreOne(cluster, vault, name, found->second, outcome.place, one.existed);
+    if (one.moment && !one.existed) one.caution = Caution(found->second);
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await ForEach(names.size(), kDatabasesAtOnce, restore));
+  std::ranges::sort(outcome.dropped);
+  co_return outcome;
+}
+
+}  // namespace neap::admin
