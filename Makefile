@@ -15,7 +15,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 PYTHON := /usr/bin/python3
 NEED := packaging/install-packages
 NODE := $(CURDIR)/build/node
-SERVERS := $(CURDIR)/build/servers
+SEAWEEDFS := $(CURDIR)/build/seaweedfs
 CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 JS_FILES = $(shell find src tests -name '*.js')
 SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
@@ -25,7 +25,6 @@ ESLINT := build/eslint
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
 THREADED := --label-regex '^(os|objects)$$'
-THREADED_TARGETS := --target os_test objects_test neap neap-load neap-fleet neap-garbling audit detour later
 
 .PHONY: neap configure demo test faults promises bench lint style tidy package clean
 
@@ -42,13 +41,13 @@ demo: neap
 test: configure
 	@$(NEED) test package
 	@packaging/install-node $(NODE)
-	@packaging/install-servers $(SERVERS)
+	@packaging/install-seaweedfs $(SEAWEEDFS)
 	@packaging/build-release build/release
-	cmake --build $(BUILD) -j $(JOBS) $(if $(filter tsan,$(PRESET)),$(THREADED_TARGETS))
-	PATH="$$PATH:$(SERVERS)/bin" \
+	cmake --build $(BUILD) -j $(JOBS)
+	PATH="$(SEAWEEDFS)/bin:$$PATH" \
 	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
-	PATH="$(NODE)/bin:$$PATH:$(SERVERS)/bin" NEAP=$(CURDIR)/$(BUILD)/neap \
+	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
 	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e $(if $(filter release,$(PRESET)),,-m 'not release_only')
 
 faults: configure
@@ -63,8 +62,7 @@ promises: neap
 bench: configure
 	@$(NEED) test
 	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load later detour
-	$(if $(filter archive,$(or $(BENCH),archive)),@packaging/install-servers $(SERVERS))
-	PATH="$$PATH:$(SERVERS)/bin" $(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
+	$(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
 
 lint: style tidy
 

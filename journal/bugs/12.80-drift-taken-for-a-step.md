@@ -17,11 +17,10 @@ The first guess was a heartbeat that had waited out a cut, as in 11.16. No round
 
 The test is `ALife.IsNotDrawnOutByBeginningJustAfterHostsWereAlone`. Without the fix its key lives 1.05 s too long.
 
-## 12.81
+## 12.81, which is open
 
-A paused host can compare nothing, so the same happened for 2 s after a pause, if only two machines' clocks could be heard. A life was then too long by the drift during the pause, and never too short.
+A paused host can compare nothing, so the same happens for 2 s after a pause, if only two machines' clocks can be heard. A life is then too long by the drift during the pause, and never too short.
 It takes a time since boot that runs fast against the same machine's wall clock. Linux slews the two together, so only the simulation has shown it.
 
-Commands now wait until the doubt has ended, which takes about 2 s. That had been ruled out as too long a wait for every step of a clock. So they wait only just after a link was silent,
-only if no third clock decides, and only if drift in that silence could explain the difference (`Link::DriftInDoubt`).
-`ALife.IsNotDrawnOutByClocksThatDriftedApartInAPause` pauses the primary, and then its follower.
+A fix would hold back a command that starts a life until the doubt has ended. `PrimaryClock::Unsettled` holds back every command, for which 2 s is too long.
+`ALife.IsNotDrawnOutByClocksThatDriftedApartInAPause` is expected to fail.

@@ -21,6 +21,3 @@ until it is sent one reply.
 
 **What I missed at first.** A frozen backup delays a commit that then succeeds, and the writes behind it still ran. From the client's host
 that wait looks like a tenant's own. So after any slow answer the host sends its reply first, and drops the rest only if that brings a reset.
-
-**15.80: clocks that stood still.** Seed 6901020 at `f0d9cc7` ran an abandoned `DEL` after a pause that the time since boot had not counted. A leap of the wall clock now counts as a stall,
-and so does a standstill that a peer's answer shows. The test is `NorDoesOneWhoseClocksStoodStill`.

@@ -7,7 +7,6 @@ So were counters.
 
 **The fix.** An entry has a bit for "the expiry is the family's", in the log and in runs (format 3). Such commands pass on only
 `Value::own_expiry`, so the family's TTL is applied afresh.
-| the same restore, run by the program of 0.3, which can't be taught to refuse | Hosts are prepared before the last look, and from then on refuse that program's uploads. They know it by a field that it left empty. Running it again with this version asks |
 
 **The test.** `FamilyTtl.EveryWriteStartsItAgainButLeavesTheTenantsOwn` and `ANewPrimaryKnowsWhoseExpiryItIsAndAWriteEndsOneThatWasEnded`.
 
@@ -34,13 +33,5 @@ From then on the tenant's own get a mark too, in that family alone, so no other 
 So the question comes for a database older than `neap/upgraded`; for one that was restored from another cluster's backup; for any copy of either, as its phase seed or templates show; and for all, if the catalog was rebuilt and so may have lost that mark.
 A cluster that began at format 3, and has only its own data, is never asked.
 The first version followed `origin`, which is cleared once a copy is whole. A test with a clone showed that.
-
-**Four that the first fix missed.**
-
-| who was not asked | now |
-| --- | --- |
-| a family whose TTL had been removed | Setting any TTL leaves an entry in `retention` for each family, for good. All of those are asked about, since nothing says which of them had the TTL |
-| a backup that was restored at format 3, whose record was made after `upgrade --finish` had last looked | Such a restore is refused until the upgrade is finished, and then asks by itself. Looking once more after the format has risen lost: the record can come later still |
-| a clone whose record was drafted before the answers and made after that last look | Its primary takes the source's answers along with its families |
 
 **The test.** `OldExpiries`, and two tests in `tests/e2e/test_migration.py` on data from the real 0.2. The simulation missed it since its check of a queue began only at format 3.

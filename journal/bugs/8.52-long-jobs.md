@@ -49,43 +49,3 @@ Workers that suddenly slow down stay as they were: nothing foretells that. These
 A burst that comes after a change of primary is on time, since the new primary flushes it. Storing each run's oldest write would cure the one that comes before.
 
 A review searched for a false claim or a wrong read where this meets expiry, splits, the top, range deletes and power losses. `EarlyPurge.NorDoBothAmid...` found none in 400 seeds. It has one clock, and no collections.
-
-## The other three bursts
-
-| burst | fix | lateness, where 8 s is allowed |
-| --- | --- | --- |
-| the primary then fails | From format 4 the manifest has the oldest write of each run but a slice's last, at 8 bytes each | was 20 to 22 s, and is within it |
-| with a range delete | The newer runs' range deletes go into a small run of their own, which lies on top of the job's inputs and never enters the manifest. A run is dropped only if such a range covers its keys, so that range also deletes whatever it had overwritten | likewise |
-| on a large collection | Orphans are reaped by range deletes, so the same run takes them out of the older runs | likewise |
-
-So the rule has no exceptions left. `JustBeforeADeadline.*` and `EarlyPurge.EvenIf...` test them, and search the files for what is said to have gone.
-
-## Workers that have just slowed down
-
-In the test, the only worker falls to 1.2 MiB/s five seconds before 24 MiB are due. It can do 16 MiB in time, so the slice must have been cut beforehand.
-
-| option | outcome |
-| --- | --- |
-| The host does the job itself | Not built. Every rewrite is to go to the pool |
-| Ask earlier | 12 s of 60 is a waste of 20% |
-| Keep every slice small enough for 1 MiB/s, by splits too | Built ([patch](8.52-cut-every-slice.patch), for c798055), and on time. But loading 330 MB cost the hosts 17% more CPU at an interval of 20 minutes, and 26% more at 60 s (single runs against a1dbe72, on a busy machine). A simulated fleet of 3 TiB at 10 minutes became too slow to run |
-| **Only periodic rewrites cut for it, and for no less than the database's own average load** | Chosen. Writes cause no more splits, and a database gets about 30 slices at most. The simulator does not model this cut |
-
-The test is `JustBeforeADeadline.WorkersMaySlowDown`.
-
-That left a slice that writes had multiplied since its last periodic rewrite.
-
-## A load that has had no periodic rewrite
-
-| option | outcome |
-| --- | --- |
-| Split whenever a slice passes the safe size | The 17 to 26% above, since a load is split at each doubling |
-| Bring its periodic rewrite forward | Not built. It would come before its phase, and steering back wastes most of a rewrite |
-| **Split it once, at the last moment that is safe at the slow speed** | Chosen. It costs a load at most one rewrite, and none if the trigger comes first. That cost was not timed |
-
-Every rewrite now cuts to the safe size, and not only a periodic one. Only a slice of three times that size is split so, or one that swings with its overwrites would be split in every cycle. Hence the 2 MiB/s among the known issues. The promise itself has no floor, so slower jobs are still a bug.
-If the moment passed in an outage or a pause, the slice waits for its turn, since the whole fleet would otherwise ask at once. At an interval of 9 hours or more, nothing changes.
-
-The three tests of `ALoadOnWorkersKnownToBeFast` were 19.5 to 19.8 s late, and are now within the 8 s. The first was the expected failure.
-
-**Still open,** by reasoning and with no test: that wait after an outage, and a burst that comes after the safe moment, if the workers slow down then too. The burst is left out only if it would be late at the measured speed.

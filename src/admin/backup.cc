@@ -5,16 +5,18 @@
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
 #include "admin/backup_loss.h"
-#include "admin/barrier.h"
-#include "admin/borrowed_files.h"
-#include "admin/copying_partitions.h"
+#include "admin/clocks.h"
+#include "admin/exporting.h"
 #include "admin/office_hours.h"
-#include "admin/partitions.h"
 #include "admin/upgrade.h"
-#include "admin/uploading.h"
+#include "admin/waiting.h"
+#include "base/checksum.h"
 #include "base/units.h"
 #include "catalog/backups.h"
 #include "catalog/password.h"
+#include "files/fetcher.h"
+#include "host/image_clock.h"
+#include "host/sealing.h"
 
 namespace neap::admin {
 namespace {
@@ -22,15 +24,25 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
-// They all share the operator's disk and link.
-constexpr std::size_t kUploadsAtOnce = 16;
+constexpr Duration kChunkLimit = 30s;
 // A repeat that would destroy more than this share of the folder's data, or of a family's, asks
 // first.
 constexpr double kMostUnaskedLoss = 0.5;
 
+std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
+  std::uint64_t bytes = 0;
+  for (const FileInfo& file : files) bytes += file.size_bytes;
+  return bytes;
+}
+
+Result<> CheckRestorable(const BackupIndex& index) {
+  const engine::Manifest& manifest = index.image.manifest;
+  return engine::CheckManifest(manifest, index.settings.all_families(), manifest.flushed_index);
+}
+
 // Whether a restore would refuse it.
 Task<Result<bool>> IsDamaged(BackupFolder& folder, const BackupIndex& index) {
-  for (const FileInfo& file : index.Files()) {
+  for (const FileInfo& file : engine::Files(index.image.manifest)) {
     const Result<> sound = co_await folder.Check(file);
     if (!sound && sound.error().kind == ErrorKind::kDamaged) co_return true;
     NEAP_CO_TRY(sound);
@@ -41,7 +53,9 @@ Task<Result<bool>> IsDamaged(BackupFolder& folder, const BackupIndex& index) {
 // The folder may have the only copy of what a mistake has deleted since.
 Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const BackupIndex& earlier,
                                 const BackupIndex& later, const AskOperator& ask) {
-  if (!CheckRestorable(earlier) || earlier.Files() == later.Files()) co_return {};
+  if (!CheckRestorable(earlier) ||
+      engine::Files(earlier.image.manifest) == engine::Files(later.image.manifest))
+    co_return {};
   const Result<BackupLoss> loss = co_await MeasureLoss(cluster, folder, earlier, later);
   if (!loss && loss.error().kind == ErrorKind::kDamaged) {
     NEAP_CO_LET(const bool useless, co_await IsDamaged(folder, earlier));
@@ -52,14 +66,14 @@ Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const Ba
       loss ? fmt::format(
                  "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of {} "
                  "({} of {} entries, {} of {}). To keep it, use another folder",
-                 FormatTime(earlier.TimeOfDay()), later.first().name, 100 * loss->share(),
+                 FormatTime(earlier.image.TimeOfDay()), later.name, 100 * loss->share(),
                  loss->family.empty() ? "that data" : fmt::format("its family '{}'", loss->family),
                  loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
                  FormatSize(loss->held.bytes))
            : fmt::format(
                  "destroy the folder's backup of {}, which can't be compared with the new "
                  "one: {}",
-                 FormatTime(earlier.TimeOfDay()), loss.error().message);
+                 FormatTime(earlier.image.TimeOfDay()), loss.error().message);
   if (!ask) co_return Fail(ErrorKind::kInvalid, "this would {}", action);
   co_return ask(action);
 }
@@ -89,8 +103,29 @@ class Download {
  private:
   // Each takes a new moment, and keeps the files of earlier attempts that are still part of it.
   Task<Result<BackupIndex>> Attempt() {
-    NEAP_CO_LET(BackupIndex index, co_await CopyMoment());
-    const std::vector<FileInfo> files = index.Files();
+    NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
+    auto& [record, image, channel] = exported;
+    if (image.clock && !catalog::OnOneMachine(cluster_.nodes())) {
+      // Other machines can vouch for a lone replica's clock, so a restore need not.
+      const Result<Instant> now = co_await CommonTime(cluster_, record.wanted);
+      if (now) host::Vouch(image, *now);
+    }
+    std::vector<FileInfo> files;
+    for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
+    summary_.moment = image.TimeOfDay();
+    summary_.files = files.size();
+    summary_.bytes = TotalBytes(files);
+    // The host keeps these files for it until they are due to be purged.
+    chunk_time_ = files::Unhurried(record.settings.interval).copy /
+                  static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
+    {
+      host::Borrower borrower(*channel, image);
+      for (const FileId file : present_) borrower.Have(file);
+      NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
+        return Copy(*channel, borrower, files[i]);
+      }));
+    }
+    channel.reset();
     NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
                                  [&](std::size_t i) { return Recheck(files[i]); }));
     if (!std::ranges::all_of(files,
@@ -99,53 +134,33 @@ class Download {
     }
     // An upgrade may have been finished since the command began.
     if (cluster_.runtime().format() < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
-    for (archive::Index& one : index.partitions) one.format = cluster_.runtime().format();
-    co_return index;
+    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image),
+                          cluster_.runtime().format()};
   }
 
-  // The loans end as it returns.
-  Task<Result<BackupIndex>> CopyMoment() {
-    NEAP_CO_LET(ExportedPartitions moment, co_await ExportWhole(cluster_, id_));
-    std::vector<Exported>& lenders = moment.partitions;
-    BorrowedFiles borrowed(lenders, [&](FileId file) { return present_.contains(file); });
-    NEAP_CO_TRY(co_await ForEachPartition(lenders.size(), [&](std::size_t i) -> Task<Result<>> {
-      co_await VouchForClock(cluster_, lenders[i]);
-      co_return {};
-    }));
-    BackupIndex index{.partitioning = moment.partitioning};
-    for (const auto& [record, image, channel] : lenders)
-      index.partitions.push_back({record.name, WholeSettings(record), record.passwords, image});
-    const std::vector<FileInfo>& files = borrowed.files();
-    summary_.moment = index.TimeOfDay();
-    summary_.files = files.size();
-    summary_.bytes = borrowed.size_bytes();
-    NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
-                                 [&](std::size_t i) { return Copy(borrowed, files[i]); }));
-    co_return index;
-  }
-
-  Task<Result<>> Copy(BorrowedFiles& borrowed, FileInfo file) {
+  Task<Result<>> Copy(rpc::Channel& channel, host::Borrower& borrower, FileInfo file) {
     if (present_.contains(file.id)) co_return {};
     const Result<> added = co_await folder_.Add(
-        file, [&](std::uint64_t offset) { return Chunk(borrowed, file.id, offset); });
+        file, [&](std::uint64_t offset) { return Chunk(borrower, file.id, offset); });
     if (!added && added.error().kind == ErrorKind::kSystem) co_return added;
     if (!added) {
-      co_await borrowed.Doubt(file);
+      // If the primary's copy is at fault, this has it repaired.
+      (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
       if (added.error().kind == ErrorKind::kNotFound) {
         co_return NotYet("after {} files: one has been purged, or is being repaired",
                          summary_.copied_files);
       }
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
-    borrowed.Return(file.id);
+    borrower.Have(file.id);
     present_.insert(file.id);
     sound_.insert(file.id);
     ++summary_.copied_files;
     co_return {};
   }
 
-  Task<Result<Bytes>> Chunk(BorrowedFiles& borrowed, FileId file, std::uint64_t offset) {
-    NEAP_CO_LET(Bytes chunk, co_await borrowed.ReadChunk(file, offset));
+  Task<Result<Bytes>> Chunk(host::Borrower& borrower, FileId file, std::uint64_t offset) {
+    NEAP_CO_LET(Bytes chunk, co_await borrower.Read({id_, file, offset, chunk_time_}, kChunkLimit));
     summary_.copied_bytes += chunk.size();
     cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
                                 FormatSize(summary_.bytes)));
@@ -169,8 +184,82 @@ class Download {
   DbId id_;
   std::set<FileId> present_;
   std::set<FileId> sound_;
+  Duration chunk_time_{};
   BackupSummary summary_;
 };
+
+class Upload {
+ public:
+  Upload(Cluster& cluster, BackupFolder& folder, host::Image image)
+      : cluster_(cluster),
+        folder_(folder),
+        image_(std::move(image)),
+        files_(engine::Files(image_.manifest)),
+        total_(FormatSize(TotalBytes(files_))) {
+    handlers_.On<files::ReadChunk>(
+        [this](rpc::Channel&, files::ReadChunk request) { return Send(request); });
+  }
+
+  [[nodiscard]] const std::vector<FileInfo>& files() const { return files_; }
+
+  Task<Result<>> Check() {
+    co_return co_await ForEach(files_.size(), kFilesAtOnce, [&](std::size_t i) {
+      cluster_.Report(fmt::format("checking file {} of {}", i + 1, files_.size()));
+      return folder_.Check(files_[i]);
+    });
+  }
+
+  // Succeeds once the data is safe on the database's in-sync replicas.
+  Task<Result<>> Attempt(DbId id) {
+    NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster_, id));
+    NEAP_CO_TRY(StillThere(view.record));
+    if (!view.record.config.in_sync.empty()) co_return {};
+    if (view.primary() == nullptr) NEAP_CO_TRY(co_await SendToAMember(view));
+    co_return NotYet("{}: {}", view.record.name, Outstanding(view));
+  }
+
+ private:
+  Task<Result<Bytes>> Send(files::ReadChunk request) {
+    const std::size_t size_bytes = std::min(request.size_bytes, files::kChunkBytes);
+    NEAP_CO_LET(Bytes chunk, co_await folder_.Read(request.file, request.offset, size_bytes));
+    // A part may be asked for twice.
+    std::uint64_t& reached = sent_[request.file];
+    const std::uint64_t end =
+        chunk.empty() ? reached : std::max(reached, request.offset + chunk.size());
+    sent_bytes_ += end - std::exchange(reached, end);
+    cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
+    co_return chunk;
+  }
+
+  // To the first whose disk takes it.
+  Task<Result<>> SendToAMember(const DatabaseView& view) {
+    Result<> refused;
+    for (const NodeName& member : view.record.wanted) {
+      if (view.Unseen(member)) continue;
+      NEAP_CO_LET(const auto channel, co_await Dial(cluster_, member, &handlers_));
+      sent_.clear();
+      sent_bytes_ = 0;
+      const Result<rpc::Done> taken = co_await WhileAlive(
+          cluster_, member, channel->Call(host::Import{view.record.id, image_}, kLongCall));
+      if (taken) co_return {};
+      if (taken.error().kind != ErrorKind::kSystem) co_return Failure(taken.error());
+      if (refused) refused = Failure(taken.error());
+    }
+    co_return refused;
+  }
+
+  Cluster& cluster_;
+  BackupFolder& folder_;
+  host::Image image_;
+  std::vector<FileInfo> files_;
+  std::string total_;
+  std::map<FileId, std::uint64_t> sent_;  // How far into each.
+  std::uint64_t sent_bytes_ = 0;
+  rpc::Handlers handlers_;
+};
+
+// Tells this backup from all others.
+std::uint64_t Fingerprint(const BackupIndex& index) { return Checksum(Encode(index)); }
 
 // Absent if this cluster has never had that database.
 Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<DbId> id) {
@@ -180,33 +269,20 @@ Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<D
   co_return record;
 }
 
-Task<Result<bool>> WasRewoundTo(Cluster& cluster, const Database& former, DbId heir) {
-  std::optional<DbId> next = former.archiving.replaced_by;
-  while (next && next != heir) {
-    NEAP_CO_LET(const auto between, co_await RecordOf(cluster, next));
-    next = between ? between->archiving.replaced_by : std::nullopt;
-  }
-  co_return next.has_value();
-}
-
 // Whether `record` may replace the backup. A name proves nothing, since it can be used again.
 Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
                         std::optional<DbId> owner) {
   if (owner == record.id) co_return true;
-  if (index.first().name != record.name) co_return false;
+  if (index.name != record.name) co_return false;
   NEAP_CO_LET(const auto source,
               co_await cluster.Persevere([&] { return cluster.catalog().SourceOf(record.id); }));
   if (!owner) {
     // Salts are random, so only a copy can share a password's hash, and it is made later.
-    co_return index.first().passwords == record.passwords &&
-        (!source || record.created < index.TimeOfDay());
+    co_return index.passwords == record.passwords &&
+        (!source || record.created < index.image.TimeOfDay());
   }
   // One that was restored from it, in the place of the dropped owner, carries on from there.
   NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
-  // So does one that was rewound, or restored from the owner's archive after the loss of its site.
-  if (former && former->archiving.replaced_by)
-    co_return co_await WasRewoundTo(cluster, *former, record.id);
-  if (!former && source && archive::MomentIn(*source, *owner)) co_return true;
   co_return former && former->dropped&& source == Fingerprint(index);
 }
 
@@ -219,8 +295,7 @@ Task<Result<bool>> HeirHasOtherPassword(Cluster& cluster, const Database& droppe
   for (const Database& kin : all) {
     const bool related = kin.name == dropped.name ||
                          kin.settings.identity.phase_seed == dropped.settings.identity.phase_seed;
-    // An unfinished copy with partitions has none.
-    if (!related || kin.passwords.empty() || catalog::LatestPassword(kin.passwords) == last ||
+    if (!related || catalog::LatestPassword(kin.passwords) == last ||
         std::ranges::count(dropped.predecessors, kin.id) > 0)
       continue;
     NEAP_CO_LET(const auto source,
@@ -236,9 +311,10 @@ struct ChosenPasswords {
   std::string generated;
 };
 
-Task<Result<ChosenPasswords>> ChoosePasswords(Cluster& cluster, std::optional<DbId> owner,
+Task<Result<ChosenPasswords>> ChoosePasswords(Cluster& cluster, BackupFolder& folder,
                                               const std::optional<std::string>& given) {
   if (!given) {
+    NEAP_CO_LET(const auto owner, co_await folder.ReadOwner());
     NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
     if (original && !original->dropped)
       co_return ChosenPasswords{PasswordFrom::kOriginal, original->passwords};
@@ -254,9 +330,10 @@ Task<Result<ChosenPasswords>> ChoosePasswords(Cluster& cluster, std::optional<Db
 }
 
 // So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
-Task<Result<>> NoteDescent(Cluster& cluster, std::optional<DbId> owner, Database& draft,
+Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& draft,
                            catalog::Backup note) {
-  NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
+  NEAP_CO_LET(const auto original,
+              co_await RecordOf(cluster, (co_await folder.ReadOwner()).value_or(std::nullopt)));
   if (original) {
     draft.templates = original->templates;
   } else {
@@ -265,87 +342,8 @@ Task<Result<>> NoteDescent(Cluster& cluster, std::optional<DbId> owner, Database
     NEAP_CO_TRY(co_await cluster.Persevere(
         [&] { return NoteBackup(cluster.catalog().consensus(), others); }));
   }
-  if (note.place.empty()) co_return {};
   co_return co_await cluster.Persevere(
       [&] { return NoteBackup(cluster.catalog().consensus(), note); });
-}
-
-Task<Result<>> CheckFiles(Cluster& cluster, const Restorable& backup) {
-  std::vector<std::pair<archive::Source*, FileInfo>> files;
-  std::map<FileId, archive::Source*> listed;
-  for (std::size_t i = 0; i < backup.files.size(); ++i) {
-    archive::Source* const source = backup.files[i];
-    for (const FileInfo& file : engine::Files(backup.index.partitions[i].image.manifest)) {
-      if (std::exchange(listed[file.id], source) != source) files.emplace_back(source, file);
-    }
-  }
-  co_return co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
-    cluster.Report(fmt::format("checking file {} of {}", i + 1, files.size()));
-    return files[i].first->Check(files[i].second);
-  });
-}
-
-Task<Result<>> Upload(Cluster& cluster, const Restorable& backup, std::size_t number, DbId id) {
-  const archive::Index& index = backup.index.partitions[number];
-  host::Image image = index.image;
-  // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
-  if (index.format < Format::kV3) image.clock.emplace();
-  return UploadImage(cluster, id, std::move(image),
-                     std::bind_front(&archive::Source::Read, backup.files[number]),
-                     backup.files[number]->log());
-}
-
-Task<Result<Created>> RestoreOrdinary(Cluster& cluster, const Restorable& backup, Database draft) {
-  const archive::Index& index = backup.index.first();
-  const std::uint64_t source = backup.source.value_or(Fingerprint(index));
-  const std::vector<catalog::PasswordHash> passwords = draft.passwords;
-  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, draft, source));
-  if (copy.resumed && copy.record.config.in_sync.empty())
-    NEAP_CO_TRY(co_await PassOnAnswers(cluster, draft, copy.record.id));
-  NEAP_CO_TRY(co_await Upload(cluster, backup, 0, copy.record.id));
-  const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> {
-    co_return engine::Files(index.image.manifest);
-  };
-  // If it had no data as this began, nobody has used it, though a rewrite may have changed its
-  // files. But if the catalog has forgotten its source, its primary may have had another backup's.
-  NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
-                                    [&] { return cluster.catalog().SourceOf(copy.record.id); }));
-  const bool unused = copy.record.config.in_sync.empty() && noted == source;
-  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), index.settings,
-                                  passwords));
-  if (copy.resumed && copy.existed && noted != source) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "there is already a database named '{}', whose files are not this backup's. The "
-                   "catalog has forgotten which one it came from. Drop it first",
-                   copy.record.name);
-  }
-  // A second run may have taken this one for cut off, and finished first.
-  if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
-  co_return copy;
-}
-
-Task<Result<Created>> RestorePartitions(Cluster& cluster, const Restorable& backup,
-                                        Database draft) {
-  const BackupIndex& index = backup.index;
-  NEAP_CHECK(index.partitioning);
-  PartitionedCopy copy{std::move(draft), backup.source.value_or(Fingerprint(index)),
-                       *index.partitioning};
-  for (const archive::Index& one : index.partitions) copy.originals.push_back(one.settings);
-  copy.fill = [&](std::size_t number, DbId id) { return Upload(cluster, backup, number, id); };
-  copy.fills_at_once = kUploadsAtOnce;
-  co_return co_await CopyPartitions(cluster, std::move(copy), /*resume=*/true);
-}
-
-// A finished copy that refuses the operator's password is not what this run asks for.
-Task<Result<>> CheckSamePassword(Cluster& cluster, std::string name, std::string password) {
-  const Result<Database> existing =
-      co_await cluster.Persevere([&] { return cluster.catalog().Find(name); });
-  if (!existing && existing.error().kind == ErrorKind::kNotFound) co_return {};
-  NEAP_CO_TRY(existing);
-  if (existing->origin) co_return {};
-  catalog::PasswordChecker checker(cluster.runtime());
-  if (!co_await checker.Accepts(existing->passwords, password)) co_return Taken(name);
-  co_return {};
 }
 
 }  // namespace
@@ -353,9 +351,6 @@ Task<Result<>> CheckSamePassword(Cluster& cluster, std::string name, std::string
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
                                    std::string place, AskOperator ask) {
   NEAP_CO_LET(const Database record, co_await cluster.Find(name));
-  // An unfinished restore must not take over the folder that it has yet to read.
-  if (record.partitioning && !record.partitioning->created)
-    NEAP_CO_TRY(CheckComplete({&record, 1}));
   BackupFolder backup(folder);
   // An index that can't be read may be someone else's file, so it is not overwritten either.
   auto read = co_await backup.ReadIndex();
@@ -369,13 +364,13 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
       co_return Fail(
           ErrorKind::kInvalid,
           "that folder holds the backup of {} database, named '{}', as of {}. Give each its own",
-          owner || earlier->first().name != name ? "another" : "what may be another",
-          earlier->first().name, FormatTime(earlier->TimeOfDay()));
+          owner || earlier->name != name ? "another" : "what may be another", earlier->name,
+          FormatTime(earlier->image.TimeOfDay()));
     }
   }
   // Until the earlier backup has gone, a later date would hide that it has what was deleted since.
   catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
-                       earlier ? earlier->TimeOfDay() : cluster.runtime().WallTime()};
+                       earlier ? earlier->image.TimeOfDay() : cluster.runtime().WallTime()};
   const auto store_note = [&] { return NoteBackup(cluster.catalog().consensus(), note); };
   NEAP_CO_TRY(co_await cluster.Persevere(store_note));
   NEAP_CO_TRY(co_await backup.SetOwner(record.id));
@@ -383,8 +378,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   NEAP_CO_LET(const BackupSummary summary, co_await download.Run(earlier, ask));
   note.begun = summary.moment;
   // The backup is made, and purges name its folder, whether or not the catalog still answers.
-  // This also undoes a --forget that came meanwhile.
-  (void)co_await cluster.Persevere(store_note);
+  if (earlier) (void)co_await cluster.Persevere(store_note);
   co_return summary;
 }
 
@@ -396,66 +390,58 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   if (!index)
     co_return Fail(ErrorKind::kNotFound,
                    "that folder is not a whole backup: its file index is missing");
-  const Result<std::optional<DbId>> owner = co_await backup.ReadOwner();
-  if (!password) NEAP_CO_TRY(owner);
-  std::vector<archive::Source*> files(index->partitions.size(), &backup);
-  Restorable restorable{*std::move(index), std::move(files), owner.value_or(std::nullopt),
-                        std::move(place)};
-  co_return co_await Restore(cluster, std::move(name), std::move(restorable), std::move(password),
-                             std::move(ask));
-}
-
-Task<Result<>> ForgetBackup(Cluster& cluster, std::string name, std::string place) {
-  NEAP_CO_TRY(RequireFormat(cluster, Format::kV4, "--forget"));
-  NEAP_CO_LET(const Database record, co_await cluster.FindLatest(name));
-  io::Consensus& consensus = cluster.catalog().consensus();
-  NEAP_CO_LET(auto notes, co_await cluster.Persevere([&] {
-    return catalog::ListBackups(consensus, record.settings.identity.phase_seed);
-  }));
-  std::erase_if(notes, [](const auto& note) { return note.place == catalog::kUnknownPlaces; });
-  const auto note = std::ranges::find(notes, place, &catalog::Backup::place);
-  if (note == notes.end()) {
-    co_return Fail(ErrorKind::kNotFound, "no backup of '{}' is known at {}{}", name, place,
-                   notes.empty() ? "" : ". One is at " + notes.front().place);
-  }
-  note->destroyed = true;
-  co_return co_await cluster.Persevere([&] { return NoteBackup(consensus, *note); });
-}
-
-Task<Result<Restored>> Restore(Cluster& cluster, std::string name, Restorable backup,
-                               std::optional<std::string> password, AskAboutExpiries ask) {
-  NEAP_CHECK(!backup.files.empty() && backup.files.size() == backup.index.partitions.size());
-  const archive::Index& first = backup.index.first();
-  if (first.format > cluster.runtime().format()) {
+  if (index->format > cluster.runtime().format()) {
     NEAP_CO_TRY(
-        RequireFormat(cluster, first.format, "restoring a backup from an upgraded cluster"));
+        RequireFormat(cluster, index->format, "restoring a backup from an upgraded cluster"));
   }
-  NEAP_CO_TRY(CheckRestorable(backup.index));
-  NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, first.settings.interval,
+  NEAP_CO_TRY(CheckRestorable(*index));
+  NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
                             "the backup's database"));
-  const Database model = backup.model.value_or(Database{});
-  ChosenPasswords chosen{PasswordFrom::kOriginal, model.passwords};
-  if (!backup.model) {
-    NEAP_CO_LET(chosen, co_await ChoosePasswords(cluster, backup.owner, password));
-  }
+  NEAP_CO_LET(const ChosenPasswords chosen, co_await ChoosePasswords(cluster, backup, password));
+  const std::vector<catalog::PasswordHash>& passwords = chosen.hashes;
   Database draft{.name = std::move(name),
-                 .settings = first.settings,
-                 .passwords = chosen.hashes,
-                 .origin = catalog::Origin{},
-                 .templates = model.templates,
-                 .archiving = model.archiving};
-  NEAP_CO_LET(auto original, co_await RecordOf(cluster, backup.owner));
-  NEAP_CO_TRY(co_await AskAboutBackup(cluster, first.format, std::move(original), draft, ask));
-  const Instant moment = backup.index.TimeOfDay();
-  catalog::Backup note{draft.settings.identity.phase_seed, first.name, backup.place, moment};
-  NEAP_CO_TRY(co_await CheckFiles(cluster, backup));
-  NEAP_CO_TRY(co_await NoteDescent(cluster, backup.owner, draft, std::move(note)));
-  NEAP_CO_TRY(catalog::CheckName("database", draft.name));
-  if (password) NEAP_CO_TRY(co_await CheckSamePassword(cluster, draft.name, *password));
-  const auto restore = backup.index.partitioning ? RestorePartitions : RestoreOrdinary;
-  NEAP_CO_LET(Created copy, co_await restore(cluster, backup, std::move(draft)));
+                 .settings = index->settings,
+                 .passwords = passwords,
+                 .origin = catalog::Origin{}};
+  NEAP_CO_LET(auto original,
+              co_await RecordOf(cluster, (co_await backup.ReadOwner()).value_or(std::nullopt)));
+  NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, std::move(original), draft, ask));
+  Restored restored{
+      .source = index->name, .moment = index->image.TimeOfDay(), .password_from = chosen.from};
+  const std::uint64_t source = Fingerprint(*index);
+  catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
+                       index->image.TimeOfDay()};
+  // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
+  if (index->format < Format::kV3) index->image.clock.emplace();
+  Upload upload(cluster, backup, std::move(index->image));
+  NEAP_CO_TRY(co_await upload.Check());
+  NEAP_CO_TRY(co_await NoteDescent(cluster, backup, draft, std::move(note)));
+  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
+  if (copy.existed && password) {
+    catalog::PasswordChecker checker(cluster.runtime());
+    if (!co_await checker.Accepts(copy.record.passwords, *password))
+      co_return Taken(copy.record.name);
+  }
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
+  const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };
+  // If it had no data as this began, nobody has used it, though a rewrite may have changed its
+  // files. But if the catalog has forgotten its source, its primary may have had another backup's.
+  NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
+                                    [&] { return cluster.catalog().SourceOf(copy.record.id); }));
+  const bool unused = copy.record.config.in_sync.empty() && noted == source;
+  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), index->settings,
+                                  passwords));
+  if (copy.resumed && copy.existed && noted != source) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}', whose files are not this backup's. The "
+                   "catalog has forgotten which one it came from. Drop it first",
+                   copy.record.name);
+  }
+  // A second run may have taken this one for cut off, and finished first.
+  if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
   if (!copy.existed) copy.generated_password = chosen.generated;
-  co_return Restored{std::move(copy), first.name, moment, chosen.from};
+  restored.copy = std::move(copy);
+  co_return restored;
 }
 
 }  // namespace neap::admin

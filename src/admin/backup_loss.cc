@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "admin/exporting.h"
 #include "base/codec.h"
 #include "engine/members.h"
 #include "table/merging_cursor.h"
@@ -41,6 +40,13 @@ Weight Weigh(const table::Entry& entry, const Members& members) {
   if (const auto found = id ? members.find(*id) : members.end(); found != members.end())
     weight += found->second;
   return weight;
+}
+
+// Its own time is the log's, which runs ahead of the keys' once a clock has been set back.
+table::Expiry ExpiredBy(const host::Image& image) {
+  const engine::Manifest& manifest = image.manifest;
+  return std::chrono::floor<table::Expiry::duration>(
+      std::max(image.time - manifest.schedule.setback.offset, manifest.clock.expired_through));
 }
 
 // What the readers of one comparison share.
@@ -131,7 +137,7 @@ class LiveKeys {
   std::optional<table::MergingCursor> cursor_;
 };
 
-Task<Result<Members>> WeighMembers(Reading& reading, const archive::Index& index) {
+Task<Result<Members>> WeighMembers(Reading& reading, const BackupIndex& index) {
   LiveKeys keys(reading, index.image.manifest, index.settings.hidden_family());
   Members members;
   while (true) {
@@ -140,90 +146,6 @@ Task<Result<Members>> WeighMembers(Reading& reading, const archive::Index& index
     if (const auto id = engine::IdOfMember(entry->key)) members[*id] += Weigh(*entry);
   }
 }
-
-// One family of a partition of the later backup, asked for its keys in order.
-class Survivors {
- public:
-  Survivors(Reading& reading, const archive::Index& index, FamilyIndex family,
-            const Members& members)
-      : keys_(reading, index.image.manifest, family), members_(members) {}
-
-  // Nothing if the key has gone.
-  Task<Result<Weight>> WeightOf(std::string_view key) {
-    while (!std::exchange(begun_, true) || (kept_ != nullptr && kept_->key < key)) {
-      NEAP_CO_LET(kept_, co_await keys_.Next());
-    }
-    if (kept_ == nullptr || kept_->key != key) co_return Weight{};
-    co_return Weigh(*kept_, members_);
-  }
-
- private:
-  LiveKeys keys_;
-  const Members& members_;
-  bool begun_ = false;
-  const table::Entry* kept_ = nullptr;
-};
-
-// The partition of each slot.
-std::vector<std::size_t> OwnersIn(const BackupIndex& index) {
-  std::vector<std::size_t> owners(kHashSlots);
-  for (std::size_t number = 0; number < index.partitions.size(); ++number) {
-    const SlotSet slots = index.SlotsOf(number);
-    for (const SlotRange& range : slots.ranges)
-      std::fill(owners.begin() + range.first, owners.begin() + range.last + 1, number);
-  }
-  return owners;
-}
-
-// Looks for each key where the later backup has its slot, since partitions may have split.
-class Comparison {
- public:
-  Comparison(Reading& reading, const BackupIndex& earlier, const BackupIndex& later)
-      : reading_(reading), earlier_(earlier), later_(later) {}
-
-  // Adds that partition of the earlier backup to the losses, which are by family.
-  Task<Result<>> Add(std::size_t number, std::vector<BackupLoss>& losses) {
-    const archive::Index& partition = earlier_.partitions[number];
-    NEAP_CO_LET(members_before_, co_await WeighMembers(reading_, partition));
-    members_after_.clear();
-    for (FamilyIndex family = 0; family < losses.size(); ++family) {
-      if (family != partition.settings.hidden_family())
-        NEAP_CO_TRY(co_await AddFamily(number, family, losses[family]));
-    }
-    co_return {};
-  }
-
- private:
-  Task<Result<>> AddFamily(std::size_t number, FamilyIndex family, BackupLoss& loss) {
-    LiveKeys before(reading_, earlier_.partitions[number].image.manifest, family);
-    std::map<std::size_t, Survivors> after;
-    while (true) {
-      NEAP_CO_LET(const table::Entry* old, co_await before.Next());
-      if (old == nullptr) co_return {};
-      const HashSlot slot = SlotOf(old->key);
-      if (owners_before_[slot] != number) continue;
-      const std::size_t heir = owners_after_[slot];
-      const archive::Index& index = later_.partitions[heir];
-      if (!members_after_.contains(heir)) {
-        NEAP_CO_LET(members_after_[heir], co_await WeighMembers(reading_, index));
-      }
-      Survivors& survivors =
-          after.try_emplace(heir, reading_, index, family, members_after_[heir]).first->second;
-      const Weight held = Weigh(*old, members_before_);
-      NEAP_CO_LET(const Weight kept, co_await survivors.WeightOf(old->key));
-      loss.held += held;
-      loss.lost += Shrinkage(held, kept);
-    }
-  }
-
-  Reading& reading_;
-  const BackupIndex& earlier_;
-  const BackupIndex& later_;
-  const std::vector<std::size_t> owners_before_ = OwnersIn(earlier_);
-  const std::vector<std::size_t> owners_after_ = OwnersIn(later_);
-  Members members_before_;
-  std::map<std::size_t, Members> members_after_;  // By partition.
-};
 
 }  // namespace
 
@@ -236,19 +158,28 @@ double BackupLoss::share() const {
 
 Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
                                      const BackupIndex& earlier, const BackupIndex& later) {
-  Instant now{};
-  for (const archive::Index& one : later.partitions) now = std::max(now, ExpiredBy(one.image));
-  Reading reading{cluster, folder, std::chrono::floor<table::Expiry::duration>(now)};
-  const engine::Settings& settings = earlier.first().settings;
-  std::vector<BackupLoss> losses(settings.all_families());
-  Comparison comparison(reading, earlier, later);
-  for (std::size_t number = 0; number < earlier.partitions.size(); ++number)
-    NEAP_CO_TRY(co_await comparison.Add(number, losses));
+  Reading reading{cluster, folder, ExpiredBy(later.image)};
+  NEAP_CO_LET(const Members members_before, co_await WeighMembers(reading, earlier));
+  NEAP_CO_LET(const Members members_after, co_await WeighMembers(reading, later));
   BackupLoss whole;
   BackupLoss worst;
-  for (FamilyIndex family = 0; family < losses.size(); ++family) {
-    BackupLoss& loss = losses[family];
-    loss.family = settings.FamilyName(family);
+  for (FamilyIndex family = 0; family < earlier.settings.all_families(); ++family) {
+    if (family == earlier.settings.hidden_family()) continue;
+    BackupLoss loss{.family = std::string(earlier.settings.FamilyName(family))};
+    LiveKeys before(reading, earlier.image.manifest, family);
+    LiveKeys after(reading, later.image.manifest, family);
+    NEAP_CO_LET(const table::Entry* kept, co_await after.Next());
+    while (true) {
+      NEAP_CO_LET(const table::Entry* old, co_await before.Next());
+      if (old == nullptr) break;
+      while (kept != nullptr && kept->key < old->key) {
+        NEAP_CO_LET(kept, co_await after.Next());
+      }
+      const Weight held = Weigh(*old, members_before);
+      const bool stays = kept != nullptr && kept->key == old->key;
+      loss.held += held;
+      loss.lost += Shrinkage(held, stays ? Weigh(*kept, members_after) : Weight{});
+    }
     whole.held += loss.held;
     whole.lost += loss.lost;
     const bool small =

@@ -5,11 +5,8 @@
 #include <tuple>
 
 #include "admin/admitter.h"
-#include "admin/cloning_partitions.h"
-#include "admin/creating_partitions.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
-#include "admin/upgrade.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -96,14 +93,7 @@ class Creation {
 
   Task<Result<>> Run() {
     NEAP_CO_TRY(co_await Prepare());
-    if (request_.partitions) {
-      NEAP_CO_TRY(CheckPartitions(*request_.partitions));
-      NEAP_CO_LET(Password password, NextPassword());
-      co_return co_await CreatePartitioned(cluster_, request_, Draft(request_.names.front()),
-                                           std::move(password), created_);
-    }
     NEAP_CO_TRY(co_await admitter_.Load(request_.names));
-    if (partitioned_template_) co_return co_await AddFromPartitions(*partitioned_template_);
     for (const std::string& name : request_.names) {
       const Database* existing = admitter_.Existing(name);
       if (existing != nullptr && !request_.if_not_exists && !IsUnfinished(*existing, Draft(name))) {
@@ -140,7 +130,6 @@ class Creation {
     model_.settings.families = request_.families;
     if (request_.from) {
       NEAP_CO_LET(const Database source, co_await cluster_.Find(*request_.from));
-      if (source.partition) partitioned_template_ = source.id;
       model_ = {.settings = source.settings, .origin = catalog::Origin{source.id}};
       model_.templates = source.templates;
       model_.templates.push_back(source.settings.identity.phase_seed);
@@ -152,18 +141,6 @@ class Creation {
     NEAP_CO_TRY(Apply(request_.settings, model_.settings));
     co_return CheckInterval(cluster_.directory().settings().office_hours, model_.settings.interval,
                             "a new database");
-  }
-
-  [[nodiscard]] Result<> CheckPartitions(std::uint32_t count) const {
-    if (count == 0 || count > catalog::kMostPartitions) {
-      return Fail(ErrorKind::kInvalid, "a database may have from 1 to {} partitions, not {}",
-                  catalog::kMostPartitions, count);
-    }
-    if (request_.names.size() > 1 || request_.from) {
-      return Fail(ErrorKind::kInvalid,
-                  "a database with partitions is created by itself, and with no template");
-    }
-    return RequireFormat(cluster_, Format::kV4, "a database with partitions");
   }
 
   [[nodiscard]] Database Draft(const std::string& name) const {
@@ -198,28 +175,6 @@ class Creation {
     co_return {};
   }
 
-  Task<Result<>> AddFromPartitions(DbId source) {
-    std::vector<std::string> to_make;
-    for (const std::string& name : request_.names) {
-      const Database* const existing = admitter_.Existing(name);
-      if (existing == nullptr || (existing->partitioning && !existing->partitioning->created)) {
-        to_make.push_back(name);
-        continue;
-      }
-      if (!request_.if_not_exists) co_return Taken(name);
-      created_.push_back({.record = *existing, .existed = true});
-      NEAP_CO_TRY(co_await Await(created_.back()));
-    }
-    for (const std::string& name : to_make) {
-      NEAP_CO_LET(Password password, NextPassword());
-      NEAP_CO_LET(Created one, co_await CreateFromPartitions(
-                                   cluster_, source, name, std::move(password), request_.settings));
-      if (one.existed && !request_.if_not_exists) co_return Taken(name);
-      created_.push_back(std::move(one));
-    }
-    co_return {};
-  }
-
   Task<Result<>> Await(Created& one) {
     if (one.record.origin && one.record.origin == model_.origin) {
       // The run that was cut off may never have told anyone the password that it generated.
@@ -238,8 +193,6 @@ class Creation {
         one.existed = true;
         one.generated_password.clear();
       }
-    } else if (one.record.partitioning) {
-      NEAP_CO_TRY(co_await AwaitPartitions(cluster_, one.record));
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }
@@ -252,7 +205,6 @@ class Creation {
   std::vector<Created>& created_;
   Admitter admitter_;
   Database model_;
-  std::optional<DbId> partitioned_template_;
   std::optional<Password> chosen_;
   std::size_t serving_ = 0;
 };
@@ -271,11 +223,8 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
                  .settings = original.settings,
                  .passwords = original.passwords,
                  .origin = catalog::Origin{original.id},
-                 .templates = original.templates,
-                 .archiving = {original.archiving.state}};
+                 .templates = original.templates};
   NEAP_CO_LET(const double band, co_await BandOfClone(cluster, original));
-  if (original.partition)
-    co_return co_await ClonePartitions(cluster, original.id, std::move(draft), band);
   draft.settings.identity = schedule::IdentityOfClone(original.settings.identity, draft.name, band);
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));

@@ -23,10 +23,6 @@ struct CreateRequest {
   std::optional<std::string> password;  // Otherwise each gets a generated one.
   SettingsChange settings;
   bool if_not_exists = false;
-  std::optional<std::uint32_t> partitions;  // It then takes one name, and no template.
-  // These two need `partitions`. See catalog::Partitioning.
-  bool automatic = false;
-  std::optional<std::uint64_t> partition_bytes;
 };
 
 struct Created {

@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "admin/partitions.h"
 #include "admin/survey.h"
 #include "purge/elsewhere.h"
 
@@ -14,8 +13,6 @@ Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id);
 // Drops it and does that, but also waits until losing the catalog would not undo the drop. For a
 // database that was dropped already, it only waits.
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
-// The same for all that FindLatestPartitions gave, and any that have been added since.
-Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions);
 
 // Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
 // told still stands when a holder can no longer be asked.
@@ -24,25 +21,18 @@ Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
 // noted, as when a holder has died since, it returns a new view.
 Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view);
 // The same for each database. It gives up once the catalog fails to answer.
-Task<> RecordPurgedThrough(Cluster& cluster, std::span<const DatabaseView> views);
 Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
 
 // It lists the whole catalog, and asks the hosts that may once have held the database. It asks
 // every host if the catalog was ever lost.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
-Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, Partitions partitions);
 
 struct Purge {
   Instant requested{};  // It concerns whatever was deleted, overwritten or expired before this.
   Instant target{};     // The same by the database's time, which may be ahead of every clock.
   DatabaseView view;
   purge::Elsewhere elsewhere;
-  // `target` and `view` are of the first partition. Each of the others has a time of its own.
-  std::vector<std::pair<Instant, DatabaseView>> others;
-  bool began_in_import = false;  // A live one, which may have been finished since.
 
-  [[nodiscard]] Partitions Records() const;
-  [[nodiscard]] Instant PurgedThrough() const;
   // It has left every holder, and so has any earlier database of this name.
   [[nodiscard]] bool done() const;
 };
@@ -50,7 +40,5 @@ struct Purge {
 // Stores the request, which the replicas then carry out. With `wait`, returns once it is done, even
 // on hosts that are away now. It takes the name of a dropped database too.
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait);
-// Takes a purge that is done to the archive, which gives up the moments before it.
-Task<Result<>> PurgeArchive(Cluster& cluster, Purge& purge);
 
 }  // namespace neap::admin

@@ -50,31 +50,20 @@ Task<Result<Provenance>> ReadProvenance(catalog::Catalog& catalog) {
   co_return provenance;
 }
 
-// Setting a TTL gives each family that there is an entry in `retention`, which outlasts the TTL.
-// But a copy drops the empty ones at the end, if its source gains a family while it is being made.
-bool MayHaveHadTtl(const Database& record, std::size_t family) {
-  const engine::Settings& settings = record.settings;
-  const bool copy = !record.templates.empty() ||
-                    settings.identity.phase_seed != schedule::IdentityOf(record.name).phase_seed;
-  return family < settings.retention.size() || (copy && settings.added_families > 0);
-}
-
 std::vector<ExpiryQuestion> QuestionsAbout(const Database& record) {
-  const engine::Settings& settings = record.settings;
   std::vector<ExpiryQuestion> questions;
-  for (std::size_t i = 0; i < settings.families.size() && MayHaveHadTtl(record, i); ++i) {
-    const std::string& family = settings.families[i];
-    questions.push_back({record.name, family, settings.RetentionOf(family)});
+  for (const std::string& family : record.settings.families) {
+    const engine::Retention retention = record.settings.RetentionOf(family);
+    if (retention.has_ttl()) questions.push_back({record.name, family, retention});
   }
   return questions;
 }
 
 void PutAnswers(const std::vector<ExpiryQuestion>& answered, engine::Settings& settings) {
-  for (std::size_t i = 0; i < settings.families.size(); ++i) {
+  for (std::size_t i = 0; i < std::min(settings.families.size(), settings.retention.size()); ++i) {
     const auto answer = std::ranges::find(answered, settings.families[i], &ExpiryQuestion::family);
-    if (answer == answered.end()) continue;
-    settings.retention.resize(std::max(settings.retention.size(), i + 1));
-    settings.retention[i].old_expiries = answer->retention.old_expiries;
+    if (answer != answered.end())
+      settings.retention[i].old_expiries = answer->retention.old_expiries;
   }
 }
 
@@ -98,7 +87,7 @@ Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
     names.push_back(fmt::format("and {} more", all - kFamiliesNamed));
   }
   return Fail(ErrorKind::kInvalid,
-              "these families have or had a TTL, and may have expiries from 0.2, which did not "
+              "these families have a TTL, and may have expiries from version 0.2, which did not "
               "store whose they are: {}. A write renews an expiry that is the family's, and not "
               "one that the tenant gave. Say which they are with --old-expiries family or "
               "--old-expiries tenant, or for one family with --old-expiries {}=family",
@@ -151,25 +140,17 @@ Task<Result<>> AskAboutBackup(Cluster& cluster, Format format, std::optional<Dat
   std::vector<ExpiryQuestion> questions = QuestionsAbout(draft);
   // One of format 4 has the answers, if it needs any.
   if (questions.empty() || format >= Format::kV4) co_return {};
-  if (format == Format::kV3 && original) {
-    NEAP_CO_LET(const Provenance provenance,
-                co_await cluster.Persevere([&] { return ReadProvenance(cluster.catalog()); }));
-    if (!provenance.MayBeOld(*original)) co_return {};
+  if (format == Format::kV3) {
+    if (cluster.runtime().format() == Format::kV3) co_return {};  // `upgrade --finish` will ask.
+    if (original) {
+      NEAP_CO_LET(const Provenance provenance,
+                  co_await cluster.Persevere([&] { return ReadProvenance(cluster.catalog()); }));
+      if (!provenance.MayBeOld(*original)) co_return {};
+    }
   }
-  // The question can't be left to `upgrade --finish`, which may have looked for the last time.
-  NEAP_CO_TRY(RequireFormat(cluster, Format::kV4,
-                            "restoring a backup that may have expiries from version 0.2"));
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV4, "restoring version 0.2's backup with a TTL"));
   NEAP_CO_TRY(AskAll(ask, questions));
   PutAnswers(questions, draft.settings);
-  co_return {};
-}
-
-Task<Result<>> PassOnAnswers(Cluster& cluster, const Database& draft, DbId begun) {
-  ExpiryAnswers answers{begun, QuestionsAbout(draft)};
-  std::erase_if(answers.families, [](const ExpiryQuestion& question) {
-    return question.retention.old_expiries == ExpiryOwner::kUnsaid;
-  });
-  if (!answers.families.empty()) NEAP_CO_TRY(co_await StoreAnswers(cluster, {std::move(answers)}));
   co_return {};
 }
 

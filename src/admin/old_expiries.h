@@ -13,7 +13,7 @@
 
 namespace neap::admin {
 
-// A family that has or had a TTL, and may have such expiries.
+// A family with a TTL that may have such expiries.
 struct ExpiryQuestion {
   std::string database;
   std::string family;
@@ -44,7 +44,5 @@ Task<Result<std::vector<catalog::Database>>> StoreAnswers(Cluster& cluster,
 Task<Result<>> AskAboutBackup(Cluster& cluster, Format format,
                               std::optional<catalog::Database> original, catalog::Database& draft,
                               AskAboutExpiries ask);
-// Gives `draft`'s answers to a restore that an earlier run began, and that has no data yet.
-Task<Result<>> PassOnAnswers(Cluster& cluster, const catalog::Database& draft, DbId begun);
 
 }  // namespace neap::admin

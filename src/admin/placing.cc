@@ -6,7 +6,6 @@
 #include <functional>
 #include <set>
 
-#include "admin/partitions.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"
@@ -223,13 +222,7 @@ std::size_t CountZones(Cluster& cluster, const std::vector<NodeName>& hosts) {
 }  // namespace
 
 Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
-  NEAP_CO_LET(const Partitions named, co_await FindPartitions(cluster, name));
-  const Database& found = named.front();
-  if (named.size() > 1) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "'{}' has {} partitions, each with a primary of its own. Name one, as in '{}'",
-                   name, named.size(), catalog::PartitionName(name, PartitionNumber(found)));
-  }
+  NEAP_CO_LET(const Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_LET(const catalog::Node target, cluster.FindHost(host));
   if (target.draining) {
     co_return Fail(ErrorKind::kInvalid, "{} is drained. `neap host undrain {}` ends that", host,

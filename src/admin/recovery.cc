@@ -10,7 +10,6 @@
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "catalog/overruling.h"
-#include "catalog/partitions.h"
 
 namespace neap::admin {
 namespace {
@@ -22,25 +21,6 @@ using Remedy = Rebuilt::Frozen::Remedy;
 
 constexpr std::size_t kAtOnce = 64;
 constexpr const char* kNameTaken = "another database has its name";
-
-// Partitions that need the same remedy are told of once, with the reason of the first.
-std::vector<Rebuilt::Frozen> ByWholeName(std::vector<Rebuilt::Frozen> records) {
-  std::vector<Rebuilt::Frozen> wholes;
-  std::set<std::pair<std::string, Remedy>> told;
-  for (Rebuilt::Frozen& frozen : records) {
-    const std::optional<std::uint32_t> number = catalog::NumberInName(frozen.name);
-    frozen.name.resize(catalog::WholeName(frozen.name).size());
-    if (!told.emplace(frozen.name, frozen.remedy).second && number) continue;
-    if (number) frozen.why = fmt::format("partition {}: {}", *number, frozen.why);
-    wholes.push_back(std::move(frozen));
-  }
-  return wholes;
-}
-
-// A database's name stands for all of its partitions.
-bool Covers(const std::string& name, const Database& record) {
-  return name == record.name || name == catalog::WholeName(record.name);
-}
 
 // The host is asked first, so a catalog that was never wound back is at least as new.
 Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
@@ -90,7 +70,9 @@ class Rebuild {
 
   // Changes nothing.
   Task<Result<>> Plan() {
-    NEAP_CO_TRY(co_await AskHosts());
+    recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
+    survey_ = co_await SurveyFleet(cluster_);
+    NEAP_CO_TRY(survey_.catalog);
     RecallMissedDrops(recalled_.nodes, survey_);
     for (catalog::Node& node : recalled_.nodes) PlanRemoval(node);
     NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
@@ -104,11 +86,9 @@ class Rebuild {
     const catalog::Marks& marks = survey_.marks;
     partial_ = marks.reserved.contains(kEveryName) ||
                (!marks.rebuilt && (survey_.databases.empty() || !CatalogTrouble(survey_).empty()));
-    NEAP_CO_TRY(PlanSettings());
     const Strays strays(survey_);
     for (const std::string& name : consent_.revive) {
-      const auto named = [&](const DatabaseView& view) { return Covers(name, view.record); };
-      if (std::ranges::none_of(survey_.databases, named)) co_return NoSuchDatabase(survey_, name);
+      if (strays.Named(name).empty()) co_return NoSuchDatabase(survey_, name);
     }
     for (std::size_t next = 0; next < survey_.databases.size();) {
       const auto namesakes = strays.Named(survey_.databases[next].record.name);
@@ -140,9 +120,6 @@ class Rebuild {
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckThawed(); }));
-    rebuilt_.databases = put_back_.size();
-    rebuilt_.present = present_.size();
-    rebuilt_.frozen = ByWholeName(std::move(rebuilt_.frozen));
     co_return std::move(rebuilt_);
   }
 
@@ -151,61 +128,6 @@ class Rebuild {
     const DatabaseView* view;
     Verdict::Kind kind;
   };
-
-  // A host that answers only the survey would count as heard, though the settings that it remembers
-  // were not.
-  Task<Result<>> AskHosts() {
-    constexpr int kTries = 4;
-    for (int tries = 1;; ++tries) {
-      recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
-      survey_ = co_await SurveyFleet(cluster_);
-      NEAP_CO_TRY(survey_.catalog);
-      const std::optional<NodeName> late = co_await AskSilentHosts();
-      if (!late) co_return {};
-      if (tries == kTries) {
-        co_return Fail(ErrorKind::kUnavailable,
-                       "{} answers only now and then. It is safe to run this again", *late);
-      }
-    }
-  }
-
-  // Finds out why hosts that answered the survey gave no settings. Returns one that has no reason.
-  Task<std::optional<NodeName>> AskSilentHosts() {
-    unread_settings_.clear();
-    const bool none_known = recalled_.settings == catalog::ClusterSettings{};
-    for (const HostView& host : survey_.hosts) {
-      const NodeName& name = host.node.name;
-      if (!host.report || recalled_.heard.contains(name)) continue;
-      const auto report = co_await cluster_.Call(name, host::DescribeCluster{});
-      const ErrorKind kind = report ? ErrorKind::kUnavailable : report.error().kind;
-      if (kind != ErrorKind::kNotFound && kind != ErrorKind::kDamaged) co_return name;
-      // It may have the only copy of the last change. If its whole folder is unread, it is as one
-      // that is away.
-      if (none_known || host.heard()) unread_settings_.push_back(name);
-    }
-    co_return std::nullopt;
-  }
-
-  // With the defaults in their place, nothing would ever erase the archive.
-  Result<> PlanSettings() {
-    if (!partial_ || unread_settings_.empty()) return {};
-    if (!accept_loss_) {
-      return Fail(
-          ErrorKind::kUnavailable,
-          "the cluster's settings are not known, so nothing was done: the file `directory` in "
-          "the first data folder of {} is unreadable or damaged. Mend that and run this "
-          "again, or do without it with --accept-loss",
-          fmt::join(unread_settings_, ", "));
-    }
-    for (const NodeName& host : unread_settings_) {
-      losses_.push_back(
-          fmt::format("any cluster settings that only {} has, and can't read, are lost. If they "
-                      "name an archive, "
-                      "nothing erases it any more",
-                      host));
-    }
-    return {};
-  }
 
   // The catalog may list a node that was removed, if an earlier rebuild missed that or the node has
   // rejoined. One that has replicas by now is only drained.
@@ -234,7 +156,7 @@ class Rebuild {
     bool taken = false;
     for (const DatabaseView& view : namesakes) {
       if (view.in_catalog) {
-        present_.insert(WholeId(view.record));
+        ++rebuilt_.present;
         taken |= !view.record.dropped;
       } else if (Verdict verdict = strays.Judge(view); verdict.kind == kDropped) {
         lost_.push_back({&view, kDropped});
@@ -254,11 +176,8 @@ class Rebuild {
         continue;
       }
       if (tied && verdict.kind == kWhole) verdict = {kUnheard, kNameTaken};
-      const auto revives = [&record = view->record](const std::string& given) {
-        return Covers(given, record);
-      };
       const bool covered =
-          verdict.kind == kUnheard || std::ranges::any_of(consent_.revive, revives);
+          verdict.kind == kUnheard || std::ranges::count(consent_.revive, name) > 0;
       if (verdict.kind == kWhole || (accept_loss_ && covered)) {
         lost_.push_back({view, verdict.kind});
         if (verdict.kind != kWhole) losses_.push_back(fmt::format("{}: {}", name, verdict.why));
@@ -318,16 +237,13 @@ class Rebuild {
     if (lost.kind == kDropped) {
       record.dropped = true;
       record.passwords.clear();
-      record.live_import.reset();
     } else if (lost.kind != kWhole) {
       record.config.primary.clear();
     }
     NEAP_CO_LET(const auto outcome, co_await cluster_.Persevere(
                                         [&] { return cluster_.catalog().Create(record, life_); }));
     if (outcome.record.id == record.id) {
-      present_.erase(WholeId(record));
-      put_back_.insert(WholeId(record));
-      cluster_.Report(fmt::format("put back {} databases", put_back_.size()));
+      cluster_.Report(fmt::format("put back {} databases", ++rebuilt_.databases));
     } else {
       rebuilt_.frozen.push_back({record.name, kNameTaken, Remedy::kDrop});
     }
@@ -417,15 +333,11 @@ class Rebuild {
   Recalled recalled_;
   Survey survey_;
   std::vector<NodeName> unheard_;
-  std::vector<NodeName> unread_settings_;  // Hosts whose copies of them are needed.
   bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
   std::vector<Lost> lost_;
   std::string life_;
   Displaced displaced_;
   std::vector<std::string> losses_;
-  // Whole databases. One that had any partition put back does not count as present.
-  std::set<DbId> put_back_;
-  std::set<DbId> present_;
   Rebuilt rebuilt_;
 };
 

@@ -5,9 +5,7 @@
 #include "admin/clocks.h"
 #include "admin/creating.h"
 #include "admin/office_hours.h"
-#include "admin/partitions.h"
 #include "admin/storing.h"
-#include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
@@ -39,10 +37,6 @@ Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record)
     ++settings.added_families;
   }
   if (!change.default_ttl && !change.max_ttl) return {};
-  if (record.live_import) {
-    return Fail(ErrorKind::kInvalid, "'{}' is being imported, so its source decides what expires",
-                record.name);
-  }
   if (change.family && !Has(settings.families, *change.family)) {
     return Fail(ErrorKind::kNotFound, "'{}' has no column family named '{}'", record.name,
                 *change.family);
@@ -60,11 +54,6 @@ Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record)
   return {};
 }
 
-void Turn(catalog::ArchiveSwitch& state, bool on, Instant now) {
-  if (on && state.off_since) state = {.resumed = state.resumed + 1};
-  if (!on && !state.off_since) state.off_since = now;
-}
-
 Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& record) {
   NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster, record.id));
   if (!view.serving() || view.engine() == nullptr)
@@ -75,62 +64,30 @@ Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& rec
   co_return NotYet("'{}' has yet to open '{}'", record.name, last);
 }
 
-// Hosts end an overlap, and the archive's window, by the middle of three clocks: see
-// host/finding/common_time.h.
-Task<Result<Instant>> TimeOfChange(Cluster& cluster, const DatabaseChange& change) {
-  if ((!change.password || change.overlap == 0s) && change.archived != false)
-    co_return cluster.runtime().WallTime();
+// Hosts end an overlap by the middle of three clocks: see host/common_time.h.
+Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& change) {
+  if (!change.password || change.overlap == 0s) co_return cluster.runtime().WallTime();
   co_return co_await cluster.Persevere([&] { return CommonTime(cluster); });
 }
 
-Result<> ChangeRecord(const DatabaseChange& change, Instant now, catalog::Database& record) {
-  NEAP_TRY(StillThere(record));
-  const catalog::Database before = record;
-  if (change.password) {
-    NEAP_TRY(EndCopying(record));
-    catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
-  }
-  NEAP_TRY(ChangeFamilies(change, record));
-  engine::Settings settings = WholeSettings(record);
-  NEAP_TRY(Apply(change.settings, settings));
-  SetWholeSettings(record, std::move(settings));
-  if (change.archived.has_value()) Turn(record.archiving.state, *change.archived, now);
-  if (record.partition && record != before) ++record.partition->edition;
-  if (change.unpin) record.pinned = false;
-  return {};
-}
-
-// For one partition, once its record has what all have in common.
-Task<Result<>> Enforce(Cluster& cluster, catalog::Database& record, const DatabaseChange& change) {
-  if (change.unpin && record.pinned) {
-    NEAP_CO_LET(record, co_await cluster.Update(record.id, [](catalog::Database& pinned) {
-      pinned.pinned = false;
-      return Result<>();
-    }));
-  }
-  NEAP_CO_TRY(co_await AwaitHeard(cluster, record));
-  if (!change.add_families.empty())
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, record); }));
-  co_return co_await AwaitStored(cluster, record);
-}
-
-Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database& found,
-                                       const DatabaseChange& change) {
-  // After a rebuild, any partition may have the last change, which this one must build on.
-  NEAP_CO_LET(Partitions partitions, co_await Spread(cluster, found));
-  NEAP_CO_TRY(StillThere(partitions.front()));
-  NEAP_CO_TRY(CheckComplete(partitions));
-  NEAP_CO_LET(const Instant now, co_await TimeOfChange(cluster, change));
+Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const DatabaseChange& change) {
+  NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
   NEAP_CO_LET(catalog::Database changed,
-              co_await cluster.Update(found.id, [&](catalog::Database& record) {
-                return ChangeRecord(change, now, record);
+              co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
+                NEAP_TRY(StillThere(record));
+                if (change.password) {
+                  NEAP_TRY(EndCopying(record));
+                  catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
+                }
+                if (change.unpin) record.pinned = false;
+                NEAP_TRY(ChangeFamilies(change, record));
+                return Apply(change.settings, record.settings);
               }));
-  NEAP_CO_LET(partitions, co_await Spread(cluster, std::move(changed)));
-  NEAP_CO_TRY(StillThere(partitions.front()));
-  NEAP_CO_TRY(CheckComplete(partitions));
-  NEAP_CO_TRY(co_await ForEachPartition(
-      partitions.size(), [&](std::size_t i) { return Enforce(cluster, partitions[i], change); }));
-  co_return std::move(partitions.front());
+  NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
+  if (!change.add_families.empty())
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
+  NEAP_CO_TRY(co_await AwaitStored(cluster, changed));
+  co_return changed;
 }
 
 }  // namespace
@@ -177,7 +134,6 @@ Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
     NEAP_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval, "a database"));
   for (const std::string& name : change.add_families)
     NEAP_TRY(catalog::CheckName("column family", name));
-  if (change.archived.has_value()) NEAP_TRY(RequireFormat(cluster, Format::kV4, "the archive"));
   const bool ttl = change.default_ttl || change.max_ttl;
   if (change.family && !ttl)
     return Fail(ErrorKind::kInvalid, "--family needs --default-ttl or --max-ttl");
@@ -190,7 +146,7 @@ Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string nam
                                                DatabaseChange change) {
   NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_TRY(CheckChange(cluster, change));
-  co_return co_await Change(cluster, found, change);
+  co_return co_await Change(cluster, found.id, change);
 }
 
 Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
@@ -198,7 +154,6 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
   NEAP_CO_LET(auto records, co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
   ChangedAll all;
   std::erase_if(records, [&](const catalog::Database& record) {
-    if (PartitionNumber(record) > 0) return true;
     const bool lacks = !record.dropped && change.family &&
                        !Has(record.settings.families, *change.family) &&
                        !Has(change.add_families, *change.family);
@@ -211,7 +166,7 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
   }
   NEAP_CO_TRY(
       co_await ForEach(records.size(), kChangesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-        const Result<catalog::Database> changed = co_await Change(cluster, records[i], change);
+        const Result<catalog::Database> changed = co_await Change(cluster, records[i].id, change);
         if (changed) {
           cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
         } else if (changed.error().kind != ErrorKind::kNotFound) {  // It was dropped meanwhile.

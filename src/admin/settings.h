@@ -46,7 +46,6 @@ struct DatabaseChange {
   std::optional<std::string> family;
   std::optional<Duration> default_ttl;
   std::optional<Duration> max_ttl;
-  std::optional<bool> archived;
 };
 
 // Fails if the change could suit no database.

@@ -5,8 +5,6 @@
 #include <algorithm>
 
 #include "admin/sight.h"
-#include "catalog/partitions.h"
-#include "catalog/splits.h"
 
 namespace neap::admin {
 
@@ -24,7 +22,6 @@ std::string MayBeLive(const std::string& name) {
 Strays::Strays(const Survey& survey) : survey_(survey), unheard_(UnheardHosts(survey)) {
   const auto note = [this](const catalog::Database& record) {
     succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
-    if (record.dropped && record.partitioning) succeeded_.insert(record.id);
   };
   for (const DatabaseView& view : survey.databases) note(view.record);
   std::ranges::for_each(survey.erased, note);
@@ -42,10 +39,10 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 // A witness erases itself only for a drop, or once another has stored a later record.
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
-  if (record.dropped || succeeded_.contains(WholeId(record))) return {kDropped, "it was dropped"};
+  if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
   // The note shows only that a drop was ordered. A rebuild that did not see it may have undone
   // that.
-  if (survey_.missed_drops.contains(record.id) || survey_.missed_drops.contains(WholeId(record)))
+  if (survey_.missed_drops.contains(record.id))
     return {kDisowned, "it was dropped while the hosts that have it were away"};
   const bool unborn = record.config.in_sync.empty();
   const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
@@ -56,7 +53,7 @@ Verdict Strays::Judge(const DatabaseView& view) const {
     if (replica != view.replicas.end() && replica->second.record) continue;
     (view.Unseen(host) ? missing : disowning).push_back(host);
   }
-  if (!disowning.empty() && !(unborn && ParentAwaits(record))) {
+  if (!disowning.empty()) {
     return {kDisowned,
             fmt::format("{} answered, with no record of it. It was dropped or has moved while the "
                         "hosts that have it were away, or a disk is missing",
@@ -68,19 +65,6 @@ Verdict Strays::Judge(const DatabaseView& view) const {
   }
   if (missing.empty()) return {};
   return {kUnheard, fmt::format("no record of it from {}", fmt::join(missing, ", "))};
-}
-
-// Only a drop of the whole database ends a split. So a host that lacks such a child has yet to hear
-// of it, while the parent may have given up the slots already.
-bool Strays::ParentAwaits(const catalog::Database& child) const {
-  const std::optional<DbId> id = ParentOf(child);
-  if (!id) return false;
-  const auto parent =
-      std::ranges::find(survey_.databases, *id, [](const auto& view) { return view.record.id; });
-  return parent != survey_.databases.end() && !parent->record.dropped &&
-         parent->record.settings.first_slots.value_or(SlotSet{}).Includes(
-             child.settings.first_slots.value_or(SlotSet::All())) &&
-         (parent->in_catalog || Judge(*parent).kind != kDisowned);
 }
 
 bool Strays::SetAside(const DatabaseView& view) const {

@@ -10,8 +10,7 @@ namespace neap::admin {
 Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
 
 // For a survey that asked no host: asks those that may once have held this one database.
-Task<> AskFormerHolders(Cluster& cluster, std::span<const catalog::Database> partitions,
-                        purge::Kinship& kinship);
+Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);
 
 // For a host that is about to be removed, and has no replica left. Its folders are forgotten if it
 // has just read them all. Otherwise purges go on naming it.

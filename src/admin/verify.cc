@@ -1,6 +1,5 @@
 #include "admin/verify.h"
 
-#include "admin/partitions.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -31,22 +30,10 @@ Task<> ShowProgress(Cluster& cluster, NodeName host) {
   }
 }
 
-void Add(Verification& whole, const Verification& one, std::uint32_t number) {
-  for (const std::string& problem : one.problems) {
-    whole.problems.push_back(fmt::format("partition {}: {}", number, problem));
-  }
-  for (const auto& [host, verified] : one.replicas) {
-    host::Verified& sum = whole.replicas[host];
-    sum.files += verified.files;
-    sum.bytes += verified.bytes;
-    std::ranges::copy(verified.problems, std::back_inserter(sum.problems));
-    std::ranges::copy(verified.damaged_files, std::back_inserter(sum.damaged_files));
-  }
-}
-
 }  // namespace
 
-Task<Verification> VerifyPartition(Cluster& cluster, catalog::Database record) {
+Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
+  NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(std::move(name)));
   const std::vector<NodeName> members = Members(record);
   std::vector<Task<Result<host::Verified>>> calls;
   calls.reserve(members.size());
@@ -71,21 +58,6 @@ Task<Verification> VerifyPartition(Cluster& cluster, catalog::Database record) {
   }
   Compare(verification);
   co_return verification;
-}
-
-Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(const Partitions partitions, co_await FindPartitions(cluster, name));
-  if (!partitions.front().partition || catalog::NumberInName(name))
-    co_return co_await VerifyPartition(cluster, partitions.front());
-  Verification whole;
-  if (const Result<> complete = CheckComplete(partitions); !complete)
-    whole.problems.push_back(complete.error().message);
-  NEAP_CO_TRY(co_await ForEachPartition(partitions.size(), [&](std::size_t i) -> Task<Result<>> {
-    const Verification one = co_await VerifyPartition(cluster, partitions[i]);
-    Add(whole, one, PartitionNumber(partitions[i]));
-    co_return {};
-  }));
-  co_return whole;
 }
 
 }  // namespace neap::admin

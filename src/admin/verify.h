@@ -17,9 +17,6 @@ struct Verification {
   std::vector<std::string> problems;
 };
 
-// Or an ordinary database.
-Task<Verification> VerifyPartition(Cluster& cluster, catalog::Database record);
-// Each host's figures are summed over the partitions that it has.
 Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name);
 
 }  // namespace neap::admin

@@ -24,8 +24,6 @@ class Incarnation {
   Task<Result<>> PutBack();
   // Notes that this start has stopped serving, by taking its address out of the note.
   Task<Result<>> End();
-  // Absent until it has begun.
-  [[nodiscard]] const std::optional<Start>& own() const { return own_; }
   // It has said that it has stopped, or has found a later start.
   [[nodiscard]] bool over() const { return over_; }
   // The start before was at another address, so nothing shows that it has stopped.

@@ -20,7 +20,6 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
     doubted_.reset();
   } else if (!same_step) {
     Rare<"clock: a step of the clock was doubted">();
-    if (boot_time > (doubted_ ? doubted_->boot_time : believed_)) leapt_ = now;
     doubted_ = {boot_time, now};
   }
   const auto [earliest, latest] = std::minmax(believed_, boot_time);

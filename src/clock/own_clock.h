@@ -22,8 +22,6 @@ class OwnClock {
 
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
   Reading Read(Uptime now, Instant wall);
-  // When Read last found that it had stepped forward. Its time since boot may have stood still.
-  [[nodiscard]] std::optional<Uptime> leapt() const { return leapt_; }
 
   // Call it with the clocks of other machines, for as long as any can be read.
   void Compare(Uptime now, Instant wall, std::span<const Reading> others);
@@ -39,7 +37,6 @@ class OwnClock {
 
   Instant believed_;  // What the clock read at boot. It changes only when the clock steps.
   std::optional<Step> doubted_;
-  std::optional<Uptime> leapt_;
   bool seconded_ = false;
   Duration error_{};
 };

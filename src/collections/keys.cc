@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/codec.h"
-#include "collections/field_expiry.h"
 
 namespace neap::collections {
 namespace {
@@ -18,8 +17,6 @@ void PutOwner(engine::Transaction& transaction, engine::CollectionId id, Name na
 }
 
 void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value) {
-  if (const auto head = ExpiringHead::Of(value))
-    return PutHead(transaction, name, *head, WithKeysExpiry(value).own_expiry());
   transaction.Put(name.family,
                   {name.key, value.bytes.view(), value.own_expiry(), false, value.typed});
 }
@@ -108,21 +105,14 @@ Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value
   PutValue(transaction, to, {Bytes(Encode(head).append(decoder.rest())), value.own_expiry(), true});
 
   const std::string prefix = engine::PrefixOf(id);
-  const bool members_expire = ExpiringHead::Of(value).has_value();
   engine::KeyRange rest = engine::MembersOf(*source);
   for (std::optional<std::string> next = rest.start + '\0'; next;) {
     rest.start = *std::move(next);
     NEAP_CO_LET(engine::Page page, co_await transaction.Scan(hidden, rest, kPageKeys,
                                                              engine::Contents::kKeysAndValues));
     for (const auto& [key, member] : page.items) {
-      std::optional<engine::Expiry> expiry;
-      if (members_expire) {
-        NEAP_CO_LET(const auto whole, co_await transaction.Get(hidden, key.view()));
-        if (!whole) co_return Incomplete();
-        expiry = whole->expiry;
-      }
       transaction.Put(hidden, prefix + std::string(key.view().substr(prefix.size())), member.view(),
-                      expiry);
+                      std::nullopt);
     }
     if (transaction.written_bytes() - written_before > kMaxWrittenBytes) co_return WritesTooMuch();
     next = std::move(page.next);

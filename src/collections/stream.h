@@ -76,7 +76,6 @@ class Stream : private Tree {
 
   // Of a group or a consumer.
   static constexpr std::size_t kMaxNameBytes = kKiB;
-  static constexpr std::string_view kSummaryKey = "s";
 
   using Tree::At;
   using Tree::CheckMended;

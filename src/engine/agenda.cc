@@ -7,7 +7,6 @@
 #include "engine/joining.h"
 #include "engine/lapsed.h"
 #include "engine/merge_policy.h"
-#include "schedule/slowdown.h"
 
 namespace neap::engine {
 namespace {
@@ -27,17 +26,7 @@ constexpr int kTicksPerInterval = 100;
 // A refused primary shows that it is there twice in the shortest time that counts as an outage.
 constexpr int kSignsOfLifePerInterval = 400;
 
-// A flood makes all slices ask for merges at once, which would take the host from its writers. They
-// go so many at a time for as long as that keeps up.
-constexpr std::size_t kMostMergesInFlood = 2;
-
 constexpr Duration kResumeRetry = 1s;
-
-// Large values can leave a slice over its limit. Then it has to double before it is tried again.
-std::uint64_t IndivisibleBytes(const LiveSlice& slice) {
-  const RunFile& oldest = *slice.runs.back();
-  return oldest.rewritten || oldest.record().counts.entries == 1 ? oldest.size_bytes() : 0;
-}
 
 }  // namespace
 
@@ -63,7 +52,6 @@ void Agenda::OnSettings() {
   const std::optional<schedule::Absence> absence = attendance_.Follow(
       context_.manifest.schedule, {BasisOf(context_), shared.pool_paused}, context_.journal.Now());
   if (absence) {
-    returned_ = context_.journal.Now();
     // Their waits belong to the old schedule.
     for (auto& [id, entry] : entries_) {
       entry.retries[kPeriodic].reset();
@@ -155,9 +143,7 @@ void Agenda::Review(Entry& entry) {
     const std::optional<Instant> due = Due(entry, lane);
     std::optional<Instant>& listed = entry.due[lane];
     // Work caused by writes keeps its place in the queue.
-    const bool by_writes = lane == kSplit || lane == kMerge;
-    if (due == listed || (by_writes && listed && due > listed && *listed <= context_.journal.Now()))
-      continue;
+    if (due == listed || (due && listed && (lane == kSplit || lane == kMerge))) continue;
     if (listed) queues_[lane].erase({*listed, id});
     listed = due;
     if (listed) queues_[lane].emplace(*listed, id);
@@ -168,7 +154,7 @@ void Agenda::Review(Entry& entry) {
   const std::size_t pile = slice.runs.size() > kMostRuns ? slice.runs.size() : 0;
   if (entry.pile > 0) piles_.erase(piles_.find(entry.pile));
   if (pile > 0) piles_.insert(pile);
-  if (std::exchange(entry.pile, pile) < pile && entry.due[kMerge]) Wake();
+  entry.pile = pile;
 }
 
 void Agenda::Enlist(Entry& entry) {
@@ -201,8 +187,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
-  if (lane == kSplit && !slice.wasteful && !Oversize(slice) && !Untried(entry))
-    return SplitForSlowdown(entry);
+  if (lane == kSplit && !slice.wasteful && !Oversize(slice) && !Untried(entry)) return std::nullopt;
   const Runs inputs = lane == kSplit ? slice.runs : jobs_.MergeInputs(slice);
   if (inputs.empty() || OnlyHinders(slice, inputs)) return std::nullopt;
   return context_.journal.Now();
@@ -210,14 +195,11 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
 
 bool Agenda::Oversize(const LiveSlice& slice) const {
   const RunFile& oldest = *slice.runs.back();
-  const std::uint64_t limit = std::max(context_.settings.slice_bytes, IndivisibleBytes(slice));
+  const bool indivisible = oldest.rewritten || oldest.record().counts.entries == 1;
+  // Large values can leave a slice over its limit. Then it has to double before it is tried again.
+  const std::uint64_t limit =
+      std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
   const std::uint64_t bytes = SizeBytes(slice.runs);
-  // A split would keep runs that expire from leaving by themselves.
-  if (bytes >= kLeastSplitInLoad && bytes / kLeastPartsToCut >= context_.flood_cut_bytes &&
-      bytes / 2 >= oldest.size_bytes() && !GoneBy(slice.runs) &&
-      EndsBeforeDeadline(context_, slice.state, bytes)) {
-    return true;
-  }
   return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
 }
 
@@ -228,22 +210,6 @@ bool Agenda::Untried(const Entry& entry) const {
   const std::uint64_t bytes = SizeBytes(slice.runs);
   const bool is_new = slice.state.loaded != Instant{} && !slice.runs.back()->rewritten;
   return (is_new || bytes / 2 >= entry.known_bytes) && JobSizeOf(context_).InDoubt(bytes);
-}
-
-// It goes as late as it safely can, since more writes may follow, or its trigger may come first.
-std::optional<Instant> Agenda::SplitForSlowdown(const Entry& entry) const {
-  const LiveSlice& slice = *entry.slice;
-  const Duration interval = context_.settings.interval;
-  const std::uint64_t bytes = SizeBytes(slice.runs);
-  const Duration head_start = schedule::Slowdown{tree_.size_bytes(), interval}.HeadStart(bytes);
-  if (head_start == 0s || bytes / 2 < IndivisibleBytes(slice) || context_.shared.pool_paused)
-    return std::nullopt;
-  const Instant purged = PurgedWithNoJob(slice);
-  if (purged == Instant::max()) return std::nullopt;
-  const Instant due = purged + interval - head_start;
-  // If that passed in an absence it is left for its turn, or the whole fleet would ask at once.
-  if (due < returned_ && bytes / 2 < entry.known_bytes) return std::nullopt;
-  return due;
 }
 
 Instant Agenda::Trigger(const LiveSlice& slice) const {
@@ -288,10 +254,6 @@ Instant Agenda::NextRewrite(const LiveSlice& slice) const {
 }
 
 bool Agenda::HeldBack(Lane lane) const {
-  if (lane == kMerge) {
-    return context_.flood_cut_bytes < UINT64_MAX && running_[kMerge] >= kMostMergesInFlood &&
-           tallest_pile() <= kMostRuns + (kMostRuns / 2);
-  }
   return lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused);
 }
 
@@ -306,7 +268,8 @@ void Agenda::Dispatch() {
   WatchClock(now);
   Instant next = Instant::max();
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
-    while (!queues_[lane].empty() && !HeldBack(lane)) {
+    if (HeldBack(lane)) continue;
+    while (!queues_[lane].empty()) {
       const auto [due, id] = *queues_[lane].begin();
       const bool rush = lane == kPeriodic && jobs_.slowed_by_edits() &&
                         now - due > context_.settings.interval / kTicksPerInterval;
@@ -354,10 +317,7 @@ std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant
     return Joinable{SizeBytes(all[position]->runs),
                     std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
   };
-  const std::uint64_t cut =
-      std::min({size_.CutBytes(), context_.flood_cut_bytes,
-                schedule::Slowdown{tree_.size_bytes(), size_.interval}.CutBytes()});
-  const auto [first, last] = SlicesToJoin(slice->position, cut, describe);
+  const auto [first, last] = SlicesToJoin(slice->position, size_.CutBytes(), describe);
   return {all.begin() + first, all.begin() + last + 1};
 }
 
@@ -441,8 +401,6 @@ void Agenda::Describe(EngineReport& report) const {
   if (report.due_slices == 0) return;
   if (context_.shared.pool_paused) {
     report.why_waiting = "the pool is paused";
-  } else if (context_.manifest.cession) {
-    report.why_waiting = "it is being split, and the new partition has yet to start";
   } else if (const Instant now = context_.journal.Now() - context_.manifest.schedule.setback.offset;
              pool_clock_ && !rewrite_failure_.empty() && pool_clock_->Next(now).first <= now) {
     report.why_waiting =

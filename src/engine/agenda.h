@@ -86,7 +86,6 @@ class Agenda {
   [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   [[nodiscard]] bool Untried(const Entry& entry) const;
-  [[nodiscard]] std::optional<Instant> SplitForSlowdown(const Entry& entry) const;
   [[nodiscard]] Instant PurgedWithNoJob(const LiveSlice& slice) const;
   [[nodiscard]] bool OnlyHinders(const LiveSlice& slice, RunSpan inputs) const;
   // Null if the slice has gone.
@@ -109,7 +108,6 @@ class Agenda {
   bool started_ = false;
   std::optional<Settings> reviewed_;  // As of the last ReviewAll.
   schedule::Attendance attendance_;
-  Instant returned_{};  // From the last absence.
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
   schedule::JobSize size_;                                 // As of the last Resize.

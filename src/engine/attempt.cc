@@ -8,32 +8,41 @@
 #include "base/rare.h"
 #include "clock/reading.h"
 #include "engine/members.h"
-#include "engine/patch.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
 namespace {
 
+// One call's work.
+constexpr std::size_t kPageBytes = 256 * kKiB;
+constexpr std::size_t kPageKeys = 1024;
+constexpr std::size_t kVisitsPerCall = 8192;
+// Fewer dead keys are quicker to pass again than to remember.
+constexpr std::size_t kLeastGapKeys = 16;
+
 // Beside the bytes that they move.
 constexpr std::size_t kGetCost = kOperationCost / 2;
 constexpr std::size_t kWriteCost = kOperationCost / 4;
 constexpr std::size_t kDeleteRangeCost = 2 * kOperationCost;  // To put it in order, once logged.
+constexpr std::size_t kLookCost = 2 * kOperationCost;
+constexpr std::size_t kVisitCost = 48;
 
 // What it takes to find one of its own writes again.
 constexpr std::size_t kWriteIndexBytes = 64;
-// About a tenth of a millisecond of work.
+// About a tenth of a millisecond of work, and what that many of the smallest take up.
 constexpr std::size_t kWritesIndexedAtOnce = 1024;
-
-// Values may have to be copied when patches are applied. Beyond this much, they are put whole, and
-// so count toward the limits on what a transaction writes.
-constexpr std::size_t kMostPatchedBytes = kMaxValueBytes + kMaxValueBytes / 4;
+constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
 // Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
 constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 
-constexpr std::size_t kKeysReadTogether = 128;
 // With the leeway that a lag leaves out, no key is served 0.2 s after its end.
 constexpr Duration kUnnoticedLag = 150ms;
+
+Task<> PayForOrdering(Meter& meter) {
+  meter.Spend(100 * kOperationCost);
+  if (meter.ShouldRest()) co_await meter.Rest();
+}
 
 }  // namespace
 
@@ -57,16 +66,12 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
   meter_.Begin();
-  if (!series.began) series.began = began_;
   if (series.writes) writer_.emplace(accesses, began_);
 }
 
 Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string_view key,
                                                  Expiry expired_after) {
   NEAP_CHECK(family < tree_.families());
-  UseKey(family, key);
-  // A command is refused instead, by the slots that it has used.
-  if (slot_use() == nullptr && context_.Hides(family, key)) co_return std::nullopt;
   const auto gone = [&](const std::optional<Expiry>& expiry) {
     return !Alive(expiry) && expiry <= expired_after;
   };
@@ -75,25 +80,25 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   if (!meter_.Take(sizeof(KeyRead))) co_return Meter::Starved();
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
-  if (writes_.size() - own_bytes_ > kUnindexedBytes &&
-      maybe_unindexed_[hashed.hash % maybe_unindexed_.size()]) {
-    co_await IndexGradually();
+  std::optional<FamilyKeys::Hit> hit;
+  if (maybe_written_[hashed.hash % maybe_written_.size()]) {
+    if (writes_.size() - own_bytes_ > kUnindexedBytes) co_await IndexGradually();
+    if (const FamilyKeys* keys = Own()->keys(family)) hit = keys->Find(hashed);
   }
-  std::optional<FamilyKeys::Hit> hit = FindOwn(family, hashed);
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
     if (hit->entry.tombstone || gone(hit->entry.expiry)) co_return std::nullopt;
     if (!PayForValue(hit->entry.value.size())) co_return Meter::Starved();
     if (writer_ && hit->entry.expiry && holder != &own_) time_use_.NoteFixed(*hit->entry.expiry);
     co_return Value{
-        Memtable::Share(*holder, *hit, hit->entry.value), hit->entry.expiry, hit->entry.typed,
+        Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
         hit->entry.expiry && context_.settings.IsFamilys(family, hit->entry.expiry_owner)};
   }
 
   const table::Probe probe(key, meter_);
   std::optional<table::Found> found = tree_.GetCached(family, probe);
   if (!found) {
-    NEAP_CO_LET(found, co_await ReadFromDisk(family, probe));
+    NEAP_CO_LET(found, co_await tree_.Get(family, probe));
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || gone(found->expiry)) co_return std::nullopt;
@@ -101,26 +106,6 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
   co_return Value{std::move(found->value), found->expiry, found->typed,
                   found->expiry && context_.settings.IsFamilys(family, found->expiry_owner)};
-}
-
-Task<Result<table::Found>> Attempt::ReadFromDisk(FamilyIndex family, table::Probe probe) {
-  // A part that waits is cancelled, and its read would go on with nobody charged for it.
-  if (in_part_) co_await std::suspend_always();
-  if (family == hidden_family()) {
-    trail_.prefix_bytes = PagesPrefixBytes(probe.key);
-    if (trail_.prefix_bytes > 0) probe.trail = &trail_;
-  } else if (forecast_ != nullptr) {
-    std::vector<Forecast::Key> keys = forecast_->From(probe.key, kKeysReadTogether);
-    std::erase_if(keys, [this](const Forecast::Key& each) {
-      const FamilyKeys* unflushed = memtables_.active()->keys(each.family);
-      return unflushed != nullptr && unflushed->Find(memtables_.Hash(each.key));
-    });
-    if (keys.size() > 1) {
-      meter_.Spend(keys.size() * kGetCost);
-      co_await tree_.WarmTogether(keys);
-    }
-  }
-  co_return co_await tree_.Get(family, probe);
 }
 
 Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::string_view key,
@@ -139,15 +124,6 @@ Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::
   got_expired_ = true;
   value->by_family = false;  // Or putting it back would start its family's TTL again.
   co_return value;
-}
-
-Task<Result<bool>> Attempt::MayHaveMissed(FamilyIndex family, std::string_view key, Instant since) {
-  if (sleepers_.HasPlace(family, key, since)) co_return false;
-  const std::string name = Traces::KeyOf(family, key);
-  NEAP_CO_LET(const std::optional<Value> trace, co_await Get(hidden_family(), name));
-  if (!trace || !trace->expiry || !Traces::LeftSince(*trace->expiry, since, now_)) co_return false;
-  NEAP_CO_LET(const std::optional<Value> value, co_await Get(family, key));
-  co_return !value;
 }
 
 void Attempt::NoteRead(FamilyIndex family, const HashedKey& key) {
@@ -178,13 +154,220 @@ bool Attempt::PayForValue(std::size_t value_bytes) {
 }
 
 bool Attempt::Alive(const std::optional<Expiry>& expiry) {
-  if (!expiry || sees_expired()) return true;
+  if (!expiry) return true;
   if (*expiry > ToExpiry(now_)) {
     first_to_expire_ = std::min(first_to_expire_, *expiry);
     return true;
   }
   last_expired_ = std::max(last_expired_, expiry);
   return false;
+}
+
+Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t limit) {
+  NEAP_CHECK(family < tree_.families());
+  // A first look is short. Resting before it would only give writers time to outdate the attempt.
+  if (scans_++ == 0 ? meter_.MustRest() : meter_.ShouldRest()) co_await meter_.Rest();
+  // Members change only with their collection's head, which their reader has read.
+  const bool members = family == hidden_family() && IdOfMember(range.start);
+  if (!members && std::find(scanned_.begin(), scanned_.end(), family) == scanned_.end()) {
+    scanned_.push_back(family);
+  }
+  if (writes_.size() - own_bytes_ > kUnindexedBytes) co_await IndexGradually();
+  for (const auto& memtable :
+       {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()}) {
+    if (memtable) co_await memtable->Order(family, [this] { return PayForOrdering(meter_); });
+  }
+  // A put may end the gap while the slice is being found.
+  Place place;
+  std::string start = SkipGap(family, range);
+  for (std::optional<std::string> located; located != start; start = SkipGap(family, range)) {
+    located = start;
+    NEAP_CO_LET(place, co_await tree_.Locate(family, start));
+  }
+  if (torn()) co_return Fail(ErrorKind::kUnavailable, "a very large write came between");
+  range.start = std::move(start);
+  looked_at_ = context_.journal.last().index;
+  if (!members && accesses_.wanted()) accesses_.NoteFamily(family);
+  View view(family, std::move(range), tree_, place,
+            {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
+            {.values = limit, .visits = kVisitsPerCall});
+  observed_index_ = std::max(observed_index_, view.newest_index());
+  meter_.Spend(kLookCost + view.memory_bytes());
+  co_return view;
+}
+
+Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents contents,
+                                                       View::Visitor visit) {
+  Meter::Loan loan(meter_);
+  NEAP_CO_TRY(loan.Resize(view.memory_bytes()));
+  bool all_dead = true;
+  const auto visit_alive = [&](const table::Entry& entry) {
+    if (!Alive(entry.expiry)) return true;
+    if (std::exchange(all_dead, false) && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
+      NoteGap(view, std::string(entry.key));
+    }
+    return visit(contents == Contents::kKeys ? table::Entry{entry.key, {}, entry.expiry} : entry);
+  };
+  Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);
+  meter_.Spend((kVisitsPerCall - view.visits_left()) * kVisitCost);
+  if (meter_.starved()) co_return Meter::Starved();
+  if (all_dead && next && (*next || kVisitsPerCall - view.visits_left() >= kLeastGapKeys)) {
+    NoteGap(view, next->value_or(view.position()));
+  }
+  co_return next;
+}
+
+std::string Attempt::SkipGap(FamilyIndex family, const KeyRange& range) {
+  const Gap* gap = gaps_.Find(family, range.start);
+  if (gap == nullptr || gap->last_expired > ToExpiry(now_)) return range.start;
+  Rare<"engine: a scan stepped over dead keys">();
+  observed_index_ = std::max(observed_index_, gap->index);
+  last_expired_ = std::max(last_expired_, gap->last_expired);
+  return std::min({gap->end, range.end.value_or(gap->end),
+                   FirstOwnKey(family, range.start).value_or(gap->end)});
+}
+
+void Attempt::NoteGap(const View& view, std::string end) {
+  const FamilyIndex family = view.family();
+  end = std::min(end, FirstOwnKey(family, view.start()).value_or(end));
+  // The view is of a moment that may have passed.
+  if (memtables_.forgotten_index() > looked_at_ || meter_.starved() || torn()) return;
+  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+    FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
+    if (keys == nullptr || keys->newest_index() <= looked_at_) continue;
+    const Excerpt since = keys->Cut({view.start(), end}, {.visits = kVisitsPerCall});
+    const auto put = std::ranges::find_if(since.items, [this](const Excerpt::Item& item) {
+      return item.index > looked_at_ && !EntryOf(item.write).tombstone;
+    });
+    end =
+        put != since.items.end() ? std::string(EntryOf(put->write).key) : since.stop.value_or(end);
+  }
+  gaps_.Add(family, view.start(), {std::move(end), context_.journal.last().index, last_expired_});
+}
+
+std::optional<std::string> Attempt::FirstOwnKey(FamilyIndex family, const std::string& start) {
+  FamilyKeys* keys = has_writes() ? Own()->keys(family) : nullptr;
+  if (keys == nullptr) return std::nullopt;
+  const Excerpt first = keys->Cut({start}, {.visits = 1});
+  const std::optional<std::string> key = first.FirstKeyFrom(start);
+  return key && first.stop ? std::min(key, first.stop) : key ? key : first.stop;
+}
+
+Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit,
+                                 Contents contents) {
+  if (range.empty()) co_return Page{};
+  if (limit == 0) co_return Page{.next = std::move(range.start)};
+  NEAP_CO_LET(View view, co_await Look(family, std::move(range), limit));
+
+  Meter::Loan loan(meter_);
+  std::string copied;
+  std::vector<std::pair<std::size_t, std::size_t>> sizes;
+  const auto visit = [&](const table::Entry& entry) {
+    copied.append(entry.key).append(entry.value);
+    sizes.emplace_back(entry.key.size(), entry.value.size());
+    return loan.Resize(copied.size()) && sizes.size() < limit && copied.size() < kPageBytes;
+  };
+  Page page;
+  NEAP_CO_LET(page.next, co_await Walk(view, contents, visit));
+  meter_.Spend(copied.size());
+  page.dead_keys = kVisitsPerCall - view.visits_left() - sizes.size();
+
+  const Bytes all(std::move(copied));
+  page.items.reserve(sizes.size());
+  std::string_view rest = all.view();
+  for (const auto& [key_size, value_size] : sizes) {
+    page.items.push_back(
+        {all.Share(rest.substr(0, key_size)), all.Share(rest.substr(key_size, value_size))});
+    rest.remove_prefix(key_size + value_size);
+  }
+  co_return page;
+}
+
+Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
+  const bool first = key_reads_.empty() && scans_ == 0 && !has_writes();
+  Changes changes(family, query, meter_);
+  if (first) listings_.push_back(changes);
+
+  Listing listing;
+  std::size_t visits = 0;
+  std::optional<std::string> next = query.range.start;
+  Mark mark = start_;
+  Instant now = now_;
+  Duration lag = lag_;
+  while (next && query.range.EndsAfter(*next) && listing.size < query.limit) {
+    const std::size_t limit = std::min(query.limit - listing.size, kPageKeys);
+    NEAP_CO_LET(View view, co_await Look(family, {*std::move(next), query.range.end}, limit));
+    Listing::Piece piece;
+    std::size_t page_bytes = 0;
+    const std::size_t until = visits + limit;
+    Meter::Loan loan(meter_);
+    const auto visit = [&](const table::Entry& entry) {
+      if (query.Lists(entry)) piece.Add(entry);
+      page_bytes += entry.key.size() + entry.value.size();
+      return ++visits < until && page_bytes < kPageBytes;
+    };
+    NEAP_CO_TRY(loan.Resize(limit * kVisitCost));
+    NEAP_CO_LET(next, co_await Walk(view, query.contents, visit));
+    meter_.Spend(page_bytes);
+    if (!meter_.Take(piece.memory_bytes())) co_return Meter::Starved();
+    listing.Add(std::move(piece));
+    if (visits > query.most_visits) listing.outcome = Listing::Outcome::kTooManyVisits;
+    if (listing.size_bytes > query.most_bytes) listing.outcome = Listing::Outcome::kTooManyBytes;
+    // What it has found does not reach the client, so there is no moment to hold it to.
+    if (listing.outcome != Listing::Outcome::kWhole) break;
+    if (!changes.any()) continue;
+    mark = context_.journal.last();
+    now = context_.journal.KeyNow();
+    lag = context_.journal.Lag();
+    NEAP_CO_TRY(co_await changes.Absorb(next));
+  }
+  changes.unlink();
+  // One look sees one moment by itself.
+  if (!first || (scans_ <= 1 && listing.outcome == Listing::Outcome::kWhole)) co_return listing;
+
+  if (mark.index > start_.index && listing.outcome == Listing::Outcome::kWhole) {
+    Rare<"engine: a listing caught up with writes">();
+    start_ = mark;
+    now_ = now;
+    lag_ = lag;
+    observed_index_ = std::max(observed_index_, mark.index);
+    first_to_expire_ = Expiry::max();
+    const auto alive = [this](const std::optional<Expiry>& expiry) { return Alive(expiry); };
+    NEAP_CO_LET(listing, co_await changes.Apply(std::move(listing), alive));
+    cut_short_ = next && query.range.EndsAfter(*next) && listing.size < query.limit;
+  }
+  listed_scans_ = scans_;
+  co_return listing;
+}
+
+Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
+  NEAP_CO_LET(View view, co_await Look(family, {std::move(start), {}}, kVisitsPerCall));
+  if (const table::Counts* counts = view.WholeRun(); counts && Alive(counts->first_expiry)) {
+    co_return Tally{counts->entries - counts->tombstones, view.Beyond()};
+  }
+  Tally tally;
+  const auto visit = [&](const table::Entry& /*entry*/) {
+    ++tally.keys;
+    return true;
+  };
+  NEAP_CO_LET(tally.next, co_await Walk(view, Contents::kKeys, visit));
+  co_return tally;
+}
+
+Task<Result<Tally>> Attempt::CountAll(FamilyIndex family, std::string ticket) {
+  NEAP_CO_LET(const Census::Ticket parsed, census_.Parse(ticket));
+  std::optional<Census::Total> total;
+  // The census may need the writers' turn.
+  if (series_.hold == Hold::kNobody) {
+    NEAP_CO_LET(total, co_await census_.Advance(family, parsed, meter_));
+  }
+  lapses_ = memtables_.lapses();
+  if (!total) co_return Tally{.next = Census::TextOf(parsed)};
+  now_ = total->time;
+  lag_ = total->lag;
+  first_to_expire_ = total->first_to_expire;
+  observed_index_ = total->index;
+  co_return Tally{total->keys};
 }
 
 // The mark has committed by the time it is told, so every later primary's log has it too.
@@ -269,7 +452,6 @@ bool Attempt::MustGiveWayAgain() {
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
-  UseKey(family, key);
   NoteRead(family, memtables_.Hash(key));
   const KeyHistory history =
       watchlist_.Find(family, key).value_or(memtables_.HistoryOf(family, key));
@@ -278,66 +460,7 @@ KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
 }
 
 void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
-  if (!Admit(entry.key.size(), entry.value.size())) return;
-  const table::Entry retained = Retained(family, entry);
-  traces_.NotePut(family, retained, now_);
-  Add(family, retained);
-}
-
-bool Attempt::Patch(FamilyIndex family, const table::Entry& entry, std::string_view base) {
-  NEAP_CHECK(family < tree_.families() && !entry.tombstone);
-  if (format() < Format::kV4 || got_expired_ || entry.value.size() >= kGradualBytes) return false;
-  const std::optional<PatchSizes> sizes = Measure(entry.value);
-  if (!sizes || entry.value.size() >= sizes->result_bytes) return false;
-  NEAP_CHECK(sizes->base_bytes == base.size());
-
-  // A replay reads no file, so the base must have been logged since the last flush began.
-  const HashedKey key = memtables_.Hash(entry.key);
-  std::optional<FamilyKeys::Hit> hit = FindOwn(family, key);
-  const bool borrows = !hit;
-  if (borrows && (!lender_ || lender_ == memtables_.active())) {
-    hit = memtables_.active()->Find(family, key);
-  }
-  // Bytes that are held neither change nor give up their place.
-  if (!hit || hit->entry.value.data() != base.data() || hit->entry.value.size() != base.size() ||
-      hit->entry.tombstone) {
-    return false;
-  }
-  const std::size_t more_bytes = sizes->peak_bytes - (borrows ? 0 : base.size());
-  if (patched_bytes_ + more_bytes > kMostPatchedBytes) return false;
-  patched_bytes_ += more_bytes;
-
-  UseKey(family, entry.key);
-  if (!meter_.Take(more_bytes) || !Pay(entry.key.size() + entry.value.size())) return true;
-  if (borrows) {
-    if (!lender_) lender_ = memtables_.active();
-    borrowers_.push_back(writes_.size());
-  }
-  const table::Entry retained = Retained(family, entry);
-  traces_.NotePut(family, retained, now_);
-  AppendPatch(writes_, family, retained);
-  maybe_unindexed_[key.hash % maybe_unindexed_.size()] = true;
-  return true;
-}
-
-void Attempt::PutBorrowedWhole() {
-  Rare<"engine: a flush began under a patch">();
-  std::string whole;
-  std::size_t copied = 0;
-  for (const std::size_t start : std::exchange(borrowers_, {})) {
-    whole.append(writes_, copied, start - copied);
-    std::string_view rest = writes().substr(start);
-    Write write = TakeWrite(rest);
-    copied = writes_.size() - rest.size();
-    // It is not outdated, so that is still what it read.
-    const auto base = lender_->Find(write.family, memtables_.Hash(write.entry.key));
-    NEAP_CHECK(base.has_value());
-    const std::optional<std::string> value = Patched(base->entry.value, write.entry.value);
-    NEAP_CHECK(value.has_value());
-    write.entry.value = *value;
-    AppendWrite(whole, write.family, write.entry);
-  }
-  writes_ = std::move(whole.append(writes_, copied));
+  if (Admit(entry.key.size(), entry.value.size())) Add(family, Retained(family, entry));
 }
 
 bool Attempt::Admit(std::size_t key_bytes, std::size_t value_bytes) {
@@ -399,9 +522,8 @@ void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
 }
 
 void Attempt::NoteWritten(FamilyIndex family, std::string_view key) {
-  UseKey(family, key);
   const std::uint32_t hash = memtables_.Hash(key).hash;
-  maybe_unindexed_[hash % maybe_unindexed_.size()] = true;
+  maybe_written_[hash % maybe_written_.size()] = true;
   const FamilyKeys* keys = memtables_.active()->keys(family);
   if (keys == nullptr) return;
   // Overwriting a key misses the CPU's cache three times in a row. A pipeline's misses can overlap.
@@ -413,46 +535,20 @@ void Attempt::NoteWritten(FamilyIndex family, std::string_view key) {
 
 void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
   NEAP_CHECK(family < tree_.families());
-  UseRange(family);
   if (range.empty() || !Pay(range.start.size() + (range.end ? range.end->size() : 0))) return;
   meter_.Spend(kDeleteRangeCost);
   AppendWrite(writes_, family, range);
-  maybe_unindexed_.set();
+  maybe_written_.set();
 }
 
 void Attempt::Undo(std::size_t written_bytes) {
   NEAP_CHECK(written_bytes <= writes_.size());
   writes_.resize(written_bytes);
   counted_bytes_ = std::min(counted_bytes_, written_bytes);
-  while (!borrowers_.empty() && borrowers_.back() >= written_bytes) borrowers_.pop_back();
   if (own_bytes_ <= written_bytes) return;
-  maybe_unindexed_.set();
   own_.reset();
   meter_.Give(std::exchange(own_bytes_, 0));
   meter_.Spend(written_bytes);  // To index them again.
-}
-
-// What it read is still remembered. At worst that has the rest run again.
-bool Attempt::TryPart(Task<Result<>> part) {
-  const std::size_t written = writes_.size();
-  auto facts = std::tie(observed_index_, last_expired_, first_to_expire_, first_put_to_expire_,
-                        bounded_, oversized_, grows_);
-  const auto before = std::apply([](auto... each) { return std::tuple(each...); }, facts);
-  in_part_ = true;
-  const std::optional<Result<>> ran = std::move(part).RunAtOnce();
-  in_part_ = false;
-  const Journal& journal = context_.journal;
-  const bool awaits_commit =
-      observed_index_ > journal.committed() ||
-      (last_expired_ && (journal.last().index > journal.committed() ||
-                         last_expired_ > ToExpiry(journal.logged_key_time())));
-  if (ran && *ran && CheckSizes() && CheckAlive() && (series_.writes || !awaits_commit))
-    return true;
-  // It is cancelled first, since what it holds may point into the writes.
-  std::ignore = Task(std::move(part));  // NOLINT(bugprone-use-after-move)
-  Undo(written);
-  facts = before;
-  return false;
 }
 
 bool Attempt::Pay(std::size_t written_bytes) {
@@ -466,18 +562,8 @@ const std::shared_ptr<Memtable>& Attempt::Own() {
   return own_;
 }
 
-std::optional<FamilyKeys::Hit> Attempt::FindOwn(FamilyIndex family, const HashedKey& key) {
-  if (maybe_unindexed_[key.hash % maybe_unindexed_.size()]) Own();
-  return own_ ? own_->Find(family, key) : std::nullopt;
-}
-
-Task<> Attempt::PayForOrdering() {
-  meter_.Spend(100 * kOperationCost);
-  if (meter_.ShouldRest()) co_await meter_.Rest();
-}
-
 Task<> Attempt::IndexGradually() {
-  while (IndexSome() && own_bytes_ < writes_.size()) co_await PayForOrdering();
+  while (IndexSome() && own_bytes_ < writes_.size()) co_await PayForOrdering(meter_);
 }
 
 bool Attempt::IndexSome() {
@@ -485,9 +571,8 @@ bool Attempt::IndexSome() {
   std::string_view rest = std::string_view(writes_).substr(own_bytes_);
   const std::string_view some = engine::TakeWrites(rest, kWritesIndexedAtOnce);
   if (some.empty() || !meter_.Take(some.size())) return false;
-  own_->Add(0, now_, Bytes(std::string(some)), lender_.get());
+  own_->Add(0, now_, Bytes(std::string(some)));
   own_bytes_ += some.size();
-  if (rest.empty()) maybe_unindexed_.reset();
   return true;
 }
 
@@ -519,11 +604,7 @@ bool Attempt::Backdated() const {
 
 void Attempt::TakeEffect() {
   writer_.reset();
-  if (!borrowers_.empty() && lender_ != memtables_.active()) PutBorrowedWhole();
   RestartLives();
-  if (has_writes() && !traces_.empty()) {
-    traces_.AppendTo(writes_, hidden_family(), context_.journal.KeyNow());
-  }
   if (!accesses_.wanted()) return;
   for (const KeyRead& read : key_reads_) accesses_.NoteKey(read.family, read.hash);
   accesses_.NoteWrites(writes_, hidden_family());
@@ -592,8 +673,6 @@ Bytes Attempt::TakeWrites() {
   if (writes_.capacity() > writes_.size() + writes_.size() / 4 + 32) writes_.shrink_to_fit();
   own_.reset();
   own_bytes_ = 0;
-  borrowers_.clear();
-  lender_.reset();
   return Bytes(std::exchange(writes_, {}));
 }
 

@@ -20,7 +20,6 @@
 #include "engine/memtable.h"
 #include "engine/sleepers.h"
 #include "engine/time_use.h"
-#include "engine/traces.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
 #include "engine/verdict.h"
@@ -35,7 +34,6 @@ class Attempt final : public Transaction, public internal::Linked {
   struct Series {
     bool writes = false;
     std::optional<Uptime> giving_way_since;
-    std::optional<Uptime> began;
     bool has_given_way = false;
     Hold hold = Hold::kNobody;  // Of the present one.
   };
@@ -62,10 +60,6 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family).has_ttl();
   }
-  [[nodiscard]] std::optional<Expiry> BoundByFamily(FamilyIndex family,
-                                                    std::optional<Expiry> expiry) override {
-    return Retained(family, {.expiry = expiry}).expiry;
-  }
   [[nodiscard]] DbId db() const override { return context_.db; }
   [[nodiscard]] Meter& meter() const override { return meter_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
@@ -73,8 +67,6 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] FamilyIndex hidden_family() const override {
     return context_.settings.hidden_family();
   }
-  [[nodiscard]] const SlotSet* slots() const override { return context_.slots(); }
-  void set_forecast(Forecast* forecast) override { forecast_ = forecast; }
   std::uint64_t Draw() override { return context_.shared.runtime.random().Next(); }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override {
@@ -103,8 +95,6 @@ class Attempt final : public Transaction, public internal::Linked {
   }
   Task<Result<std::optional<Value>>> GetExpired(FamilyIndex family, std::string_view key,
                                                 Instant since) override;
-  Task<Result<bool>> MayHaveMissed(FamilyIndex family, std::string_view key,
-                                   Instant since) override;
   Instant NewWait() override { return sleepers_.NewWait(now_); }
   void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
                      const TryOutcome& outcome) override {
@@ -112,42 +102,24 @@ class Attempt final : public Transaction, public internal::Linked {
   }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
-  [[nodiscard]] bool Patch(FamilyIndex family, const table::Entry& entry,
-                           std::string_view base) override;
   Task<> PutGradually(FamilyIndex family, table::Entry entry,
                       std::span<const std::string_view> pieces) override;
   void Delete(FamilyIndex family, std::string_view key) override;
   void DeleteRange(FamilyIndex family, KeyRange range) override;
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
   void Undo(std::size_t written_bytes) override;
-  [[nodiscard]] bool TryPart(Task<Result<>> part) override;
   void AskForMending() override {
     if (context_.shared.mend) context_.shared.mend(context_.db);
   }
-  // Each command, script or block that may write begins with a step that does not grow.
-  void NoteStep(bool grows) override {
-    grows_ = grows_.value_or(false) || grows;
-    if (!grows) {
-      grew_without_taking_ = !grows_only_as_it_takes();
-      request_takes_ = false;
-    }
-    request_grows_ = grows;
-  }
-  void NoteTaken() override { request_takes_ = true; }
-  [[nodiscard]] Duration Elapsed() const override {
-    return context_.shared.runtime.Now() - series_.began.value_or(began_);
-  }
+  void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
 
   // Call it before a flushed memtable is forgotten.
   void OnFlushed(const Memtable& memtable) { outflushed_ = outflushed_ || OutdatedBy(memtable); }
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
-  // Whether the memtables have fallen behind since it began, or the database's slots have changed.
-  // Then even its errors mean nothing.
-  [[nodiscard]] bool torn() const {
-    return memtables_.lapses() != lapses_ || context_.SlotCount() != slot_count_;
-  }
+  // Whether the memtables have fallen behind since it began. Then even its errors mean nothing.
+  [[nodiscard]] bool torn() const { return memtables_.lapses() != lapses_; }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
   // Whether the log's time has passed the expiry of a key that it found alive.
@@ -171,8 +143,6 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] Result<> CheckSizes() const;
 
   [[nodiscard]] bool may_grow() const { return grows_.value_or(true); }
-  // Whether it may grow, but only by requests that have taken something from a queue.
-  [[nodiscard]] bool only_takers_grow() const { return grows_ == true && grows_only_as_it_takes(); }
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
@@ -197,11 +167,6 @@ class Attempt final : public Transaction, public internal::Linked {
   // As Get, but it also gives a value that has expired later than `expired_after`.
   Task<Result<std::optional<Value>>> Read(FamilyIndex family, std::string_view key,
                                           Expiry expired_after);
-  // For a key that is in no memtable, and not cached. It reads those that may follow too.
-  Task<Result<table::Found>> ReadFromDisk(FamilyIndex family, table::Probe probe);
-  [[nodiscard]] bool grows_only_as_it_takes() const {
-    return !grew_without_taking_ && (request_takes_ || !request_grows_);
-  }
   void RestartLives();
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
@@ -215,11 +180,7 @@ class Attempt final : public Transaction, public internal::Linked {
   void NoteRead(FamilyIndex family, const HashedKey& key);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
-  std::optional<FamilyKeys::Hit> FindOwn(FamilyIndex family, const HashedKey& key);
-  // A flush has begun since it patched what was in the memtable. A replay may start from there.
-  void PutBorrowedWhole();
   // Leaves Own little to do.
-  Task<> PayForOrdering();
   Task<> IndexGradually();
   // Whether there were any, and it could pay for them.
   bool IndexSome();
@@ -256,8 +217,6 @@ class Attempt final : public Transaction, public internal::Linked {
   Meter& meter_;
   Series& series_;
   Meter::Loan held_value_{meter_};
-  Forecast* forecast_ = nullptr;
-  table::Trail trail_;
   Instant log_time_;
   Instant now_;   // The keys' time.
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
@@ -269,7 +228,6 @@ class Attempt final : public Transaction, public internal::Linked {
   Duration gave_way_for_{};
   bool barged_ = false;
   bool got_expired_ = false;
-  Traces traces_;
   std::optional<Removal> sweep_;  // Covers all for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
   std::size_t counted_bytes_ = 0;             // Of its writes.
@@ -277,25 +235,13 @@ class Attempt final : public Transaction, public internal::Linked {
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
   std::uint64_t lapses_ = memtables_.lapses();
-  std::size_t slot_count_ = context_.SlotCount();
-
-  // What the smallest writes take up when indexing them is a tenth of a millisecond of work.
-  static constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 
   std::string writes_;
   bool oversized_ = false;
-  bool in_part_ = false;
-  bool request_grows_ = false;
-  bool request_takes_ = false;
-  bool grew_without_taking_ = false;  // Some earlier request.
   std::optional<bool> grows_;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
-  std::bitset<2048> maybe_unindexed_;  // By hash. It spares most reads from indexing the writes.
-  // The patches whose bases are not among its own writes: where they start, and where those are.
-  absl::InlinedVector<std::size_t, kUsualReads> borrowers_;
-  std::shared_ptr<Memtable> lender_;
-  std::size_t patched_bytes_ = 0;  // What its patches may take in memory, even if they were undone.
+  std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.
   std::array<std::uint32_t, 4> recent_hashes_{};  // Of its latest writes, newest first.
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;

@@ -31,8 +31,6 @@ class Census {
     Duration lag{};
     LogIndex index = 0;                      // It may be told once this entry has committed.
     Expiry first_to_expire = Expiry::max();  // Among the keys that it counted.
-    std::uint64_t expiring = 0;
-    double ttl_sum_ms = 0;
   };
   // It names the views that were taken after some request came.
   struct Ticket {
@@ -57,8 +55,6 @@ class Census {
   Task<Result<std::optional<Total>>> Advance(FamilyIndex family, Ticket ticket, Meter& meter);
   // Call it after each change to the tree or the settings.
   void YieldToPurge();
-  // What it has counted so far may belong to another partition now.
-  void OnSlotsChanged();
 
  private:
   // What is left to count of one slice.

@@ -8,11 +8,7 @@
 #include "engine/lapsed.h"
 #include "engine/latecomers.h"
 #include "engine/merge_policy.h"
-#include "engine/owned_slots.h"
-#include "engine/run_builder.h"
-#include "engine/stacking.h"
 #include "schedule/backoff.h"
-#include "schedule/slowdown.h"
 
 namespace neap::engine {
 namespace {
@@ -86,30 +82,11 @@ Task<Result<pool::Outcome>> Offer(const Context& context, pool::Job job, bool ru
 
 // Overwritten values make a slice seem larger than it will be. If it were cut for that, a database
 // that is pressed by its many files would get more of them.
-std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const Runs& inputs,
-                          std::uint64_t database_bytes) {
-  const schedule::Slowdown slowdown{database_bytes, context.settings.interval};
-  const std::uint64_t cut = std::min(JobSizeOf(context).CutBytes(), slowdown.CutBytes());
+std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const Runs& inputs) {
+  const std::uint64_t cut = JobSizeOf(context).CutBytes();
   const std::uint64_t bytes = SizeBytes(inputs);
   const bool spared = context.Pressed() && cause == schedule::Cause::kPeriodic && bytes / 2 < cut;
-  if (spared) return 2 * cut;
-  return bytes / kLeastPartsToCut < context.flood_cut_bytes
-             ? cut
-             : std::min(cut, context.flood_cut_bytes);
-}
-
-// `older`, under a run that has only the range deletes of `newer`. Those can stand for far older
-// deletes: of a collection whose members have only now been reaped, or in a run that they dropped.
-Task<Result<Runs>> WithRangesOf(const Context& context, RunSpan newer, Runs older, Instant floor) {
-  if (!DeleteRanges(newer)) co_return older;
-  const Runs above(newer.begin(), newer.end());
-  NEAP_CO_TRY(co_await OpenAll(above));
-  NEAP_CO_TRY(co_await OpenAll(older));
-  table::RangeSet deleted = co_await JoinDeleted(context.shared.runtime, {}, above);
-  RunBuilder builder(context, Reach(older), floor);
-  NEAP_CO_LET(RunRef ranges, co_await builder.Finish(std::move(deleted)));
-  if (ranges) older.insert(older.begin(), std::move(ranges));
-  co_return older;
+  return spared ? 2 * cut : cut;
 }
 
 pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
@@ -133,18 +110,14 @@ Runs Jobs::MergeInputs(const LiveSlice& slice) const {
   if (slice.gone) return {};
   const RunRef& oldest = slice.runs.back();
   if (oldest->wasteful && !oldest->merging && !oldest->reserved) return {oldest};
-  // What lies above a slice that a flood is cutting will have to be cut too.
-  const bool cutting =
-      slice.reserved() && SizeBytes(slice.runs) / kLeastPartsToCut >= context_.flood_cut_bytes;
-  if (cutting && slice.runs.size() <= 2 * kMostRuns) return {};
 
   const Settings& settings = context_.settings;
   const std::vector<std::uint64_t> sizes = LiveSlice::FreeSizes(slice.runs);
   const Expiry now = ToExpiry(context_.Horizon());
   Runs inputs = slice.runs;
-  // Those that live much longer make so little work that it is not worth more runs.
+  // Those that outlive an interval are joined by the periodic rewrite anyway.
   if (GoneBy(slice.runs).value_or(Expiry::max()) <=
-      ToExpiry(now + (kLongestMortalIntervals * settings.interval))) {
+      ToExpiry(now + settings.interval + LapseSlack(context_))) {
     std::vector<Duration> lives;
     for (const RunRef& run : slice.runs)
       lives.emplace_back(run->record().gone_by.value_or(now) - now);
@@ -188,9 +161,8 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
   for (const RunRef& run : done.outputs) {
     run->oldest_write = OldestWrite(inputs);
-    run->clean_from = CleanFrom(inputs);
-    if (!may_have_gaps && !NamesDeletedKeys(*run) && !context_.MayHoldForeignKeys(run->clean_from))
-      run->clean_from = inputs.front()->clean_from;
+    run->clean_from =
+        may_have_gaps || NamesDeletedKeys(*run) ? CleanFrom(inputs) : inputs.front()->clean_from;
   }
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
   if (done.tab) done.tab->Keep();
@@ -220,12 +192,10 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const Runs inputs = reservation->inputs();
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   const FamilyIndex family = slices.front()->family;
-  pool::Job job{
-      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.HorizonAt(reservation->moment.time)),
-               context_.settings.compression,
-               CutBytesFor(context_, cause, inputs, tree_.size_bytes())},
-      .floor = reservation->moment.time};
-  const SlotSet kept = KeptSlots(context_);
+  pool::Job job{.plan = {table::Plan::Kind::kRewrite,
+                         ToExpiry(context_.journal.KeyTime(reservation->moment.time)),
+                         context_.settings.compression, CutBytesFor(context_, cause, inputs)},
+                .floor = reservation->moment.time};
   slices.clear();
   std::vector<schedule::SliceState> states;
   Instant due = Instant::max();
@@ -234,7 +204,6 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
     slices.push_back(held.slice);
     states.push_back(held.state);
     job.slices.push_back(Inputs(held.runs));
-    if (MustDropForeignKeys(context_, family, held.state)) job.plan.slots = kept;
     const schedule::Steering steering = SteeringOf(context_, family);
     due = std::min(due, steering.Due(held.state));
     held_up = std::max(held_up, steering.HeldUp(held.state, context_.journal.Now()));
@@ -270,7 +239,6 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const schedule::SliceState state =
       SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
   Rewritten result{slices, inputs, done.outputs, state, reservation->moment.index, stacks};
-  result.kept_slots = kept.Count();
   NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
   NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
   if (done.tab) done.tab->Keep();
@@ -294,6 +262,8 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
 std::optional<std::size_t> Jobs::RunsToLeaveOut(const Reservation& reservation) const {
   if (reservation.held.size() != 1) return std::nullopt;
   const auto& [slice, state, runs] = reservation.held.front();
+  // The deletes of orphans are newer than the runs that hold those, however long ago they died.
+  if (slice->family == context_.settings.hidden_family() || DeleteRanges(runs)) return std::nullopt;
   const Duration interval = context_.settings.interval;
   const Instant now = context_.journal.Now();
   const Instant recent = now - (interval / 2);
@@ -315,15 +285,12 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
   // The older runs have every write from before those of the newer.
   const Instant through = std::min({OldestWrite(above), CleanFrom(above), moment});
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
-  NEAP_CO_LET(const Runs offered,
-              co_await WithRangesOf(context_, above, inputs, state.purged_through));
   pool::Job job{
       .claim = ClaimFor(schedule::Share::kRewrite, SteeringOf(context_, slice->family).Due(state)),
-      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.HorizonAt(moment)),
+      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.journal.KeyTime(moment)),
                context_.settings.compression, kUnsplitBytes},
       .floor = through};
-  job.slices = {Inputs(offered)};
-  if (MustDropForeignKeys(context_, slice->family, state)) job.plan.slots = KeptSlots(context_);
+  job.slices = {Inputs(inputs)};
   job.reason = {pool::Purpose::kPeriodic, through - state.purged_through};
   job.behind = context_.shared.runtime.Now();
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
@@ -339,18 +306,8 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
   co_return {};
 }
 
-// During a cession it would have to keep keys that the child may have deleted, and so purge
-// nothing.
 Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<SliceRef>& slices,
                                                          schedule::Cause cause) {
-  while (context_.Ceding()) co_await tree_.edited().Wait();
-  NEAP_CO_LET(std::unique_ptr<Reservation> reservation, co_await ReserveNow(slices, cause));
-  while (context_.Ceding()) co_await tree_.edited().Wait();
-  co_return reservation;
-}
-
-Task<Result<std::unique_ptr<Reservation>>> Jobs::ReserveNow(const std::vector<SliceRef>& slices,
-                                                            schedule::Cause cause) {
   // The others are retried so often that a new run for each attempt would pile up.
   const Instant recent =
       cause == schedule::Cause::kPeriodic
@@ -452,7 +409,6 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
     co_return Fail(ErrorKind::kUnavailable, "the pool is full");
   }
 
-  if (context_.shared.on_job) context_.shared.on_job(context_.db, input_bytes);
   if (cap == context_.shared.worker_bytes_per_s) Measure(input_bytes, outcome->timing);
 
   Done done{.load = outcome->load, .tab = outcome->tab};

@@ -56,8 +56,6 @@ class Jobs {
   Task<Result<>> PurgeOlderRuns(Reservation& reservation, std::size_t newer);
   Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
                                                      schedule::Cause cause);
-  Task<Result<std::unique_ptr<Reservation>>> ReserveNow(const std::vector<SliceRef>& slices,
-                                                        schedule::Cause cause);
   [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given,
                                       const schedule::Adviser::Job& job) const;
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;

@@ -29,9 +29,6 @@ class Journal {
   // How far the last KeyNow() may be behind the truth. It is positive only while the replicas'
   // clocks disagree, and negative after they have been set back.
   [[nodiscard]] virtual Duration Lag() { return {}; }
-  // Its writes come from another server, later than they were made there. So a key that has expired
-  // here may yet be renewed: tenants no longer see it, but it stays until that server deletes it.
-  [[nodiscard]] virtual bool KeepsExpired() const { return false; }
   // The last entry's time and place. Nothing may be seen to expire later than logged_key_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;
@@ -39,11 +36,7 @@ class Journal {
   // A host that one of the copies is on and that is short of disk space.
   [[nodiscard]] virtual std::optional<NodeName> ShortOfSpace() const { return std::nullopt; }
   // Whether one of those has no room to spare even for writes that store no more.
-  [[nodiscard]] virtual bool OutOfSlack(bool /*for_bystander*/) const { return false; }
-  // What the databases on this one's disk hold on average.
-  [[nodiscard]] virtual std::uint64_t AverageBytes() const { return 0; }
-  // Of a partition: the limit of the whole database, of which Settings::max_bytes is its share.
-  [[nodiscard]] virtual std::optional<std::uint64_t> WholeMaxBytes() const { return std::nullopt; }
+  [[nodiscard]] virtual bool OutOfSlack() const { return false; }
 
   // Logs encoded writes at Now(), and returns their last entry. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

@@ -9,7 +9,6 @@
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "base/slots.h"
 #include "base/time.h"
 #include "clock/record.h"
 #include "schedule/steering.h"
@@ -20,15 +19,13 @@ namespace neap::engine {
 struct Run {
   static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr std::size_t kFieldsInV2 = 3;
-  static constexpr std::size_t kFieldsInV3 = 5;
 
   FileInfo file;
   table::Counts counts;
   std::optional<table::Expiry> gone_by;  // If set, none of its values outlives this.
   // From format 3: a rewrite at this slice size left it larger, for the sake of a large value.
   std::uint64_t uncut_at_bytes = 0;
-  Instant clean_from{};    // From format 3, if it has `gone_by`: see RunFile.
-  Instant oldest_write{};  // From format 4, unless it is its slice's oldest: see RunFile.
+  Instant clean_from{};  // From format 3, if it has `gone_by`: see RunFile.
 
   bool operator==(const Run&) const = default;
 };
@@ -37,7 +34,6 @@ struct Run {
 struct Slice {
   static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr std::size_t kFieldsInV2 = 4;
-  static constexpr std::size_t kFieldsInV3 = 5;
 
   schedule::SliceState state;
   std::vector<Run> runs;  // Newest first. The oldest has at least one entry.
@@ -48,8 +44,6 @@ struct Slice {
   LogIndex top_index = 0;
   // From format 3: it is known to hold no key that belongs to the next slice. See engine/tree.h.
   bool apart = false;
-  // From format 4: an estimate of what it holds of other partitions' keys, until it is rewritten.
-  std::uint64_t foreign_bytes = 0;
 
   bool operator==(const Slice&) const = default;
 };
@@ -72,14 +66,6 @@ struct Family {
   bool operator==(const Family&) const = default;
 };
 
-// Slots that a partition has given to a new one. See docs/splitting.md.
-struct Cession {
-  DbId child{};
-  SlotSet slots;
-
-  bool operator==(const Cession&) const = default;
-};
-
 // The default is an empty database. Without the log entries after `flushed_index`, a manifest is
 // one moment of its database only right after a flush; see Engine::TakeSnapshot.
 struct Manifest {
@@ -90,13 +76,6 @@ struct Manifest {
   schedule::DatabaseState schedule;
   std::uint64_t edits = 0;  // How many have changed it, other than by a ClockChange.
   clock::Record clock;      // From format 4.
-  // From format 4: a partition's slots. Until an edit sets them, they are Settings::first_slots.
-  std::optional<SlotSet> slots;
-  // From format 4. It no longer owns these slots, but keeps their keys until the child is safe.
-  std::optional<Cession> cession;
-  // From format 4, once it has been part of a split: files that are clean only through this time,
-  // or an earlier one, may hold keys of other partitions.
-  std::optional<Instant> shared_through;
 
   bool operator==(const Manifest&) const = default;
 };
@@ -136,11 +115,8 @@ struct Edit {
   std::vector<Splice> splices;
   std::optional<LogIndex> flushed_index;
   std::optional<schedule::DatabaseState> schedule;
-  std::vector<TopChange> tops;            // In order of family.
-  std::optional<ClockChange> clock;       // From format 4. An edit that has this has nothing else.
-  std::optional<SlotSet> slots;           // From format 4. They replace the manifest's.
-  std::optional<Cession> cession;         // From format 4. `slots` has those that remain.
-  std::optional<Instant> shared_through;  // From format 4. It ends the cession.
+  std::vector<TopChange> tops;       // In order of family.
+  std::optional<ClockChange> clock;  // From format 4. An edit that has this has nothing else.
 
   bool operator==(const Edit&) const = default;
 };
@@ -170,9 +146,5 @@ struct AgedFile {
 [[nodiscard]] std::vector<FileId> Ids(const std::vector<TopRun>& top);
 [[nodiscard]] std::uint64_t SizeBytes(const Slice& slice);
 [[nodiscard]] std::uint64_t SizeBytes(const Family& family);
-[[nodiscard]] std::uint64_t ForeignBytes(const Manifest& manifest);
-
-// The first manifest of the child that `parent` has ceded slots to. `time` is the snapshot's.
-[[nodiscard]] Manifest ManifestOfChild(Manifest parent, Instant time);
 
 }  // namespace neap::engine

@@ -24,8 +24,6 @@ std::optional<CollectionId> IdNamedBy(const Bytes& value) {
 }  // namespace
 
 Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
-  while (context_.Ceding()) co_await tree_.edited().Wait();
-  const std::size_t slot_count = context_.SlotCount();
   const Instant began = context_.LogHorizon();
   if (memtables_.behind()) co_await memtables_.CaughtUp();
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
@@ -43,8 +41,6 @@ Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
     NEAP_CO_TRY(co_await ReapWithin(std::move(place.bounds)));
   }
   if (!ownerless_.empty()) NEAP_CO_TRY(co_await Reunite());
-  // It has spared the collections that were ceded meanwhile, even those that had ended.
-  if (context_.SlotCount() != slot_count) co_return co_await Reap(std::move(slices));
   co_return began;
 }
 
@@ -135,8 +131,6 @@ Task<Result<>> Orphans::Reunite() {
   NEAP_CO_LET(const auto heads, co_await FindHeads(ids));
   for (const CollectionId id : ids) {
     NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-      // The search could not see the heads that have been ceded.
-      if (context_.manifest.cession) co_return Fail(ErrorKind::kUnavailable, "it is being split");
       const FamilyIndex hidden = transaction.hidden_family();
       NEAP_CO_LET(std::optional<Expiry> end, co_await EndOf(transaction, id));
       if (const auto head = heads.find(id); !end && head != heads.end()) {
@@ -175,29 +169,25 @@ Task<Result<std::map<CollectionId, Orphans::Name>>> Orphans::FindHeads(const Ids
   co_return heads;
 }
 
-Task<Result<Expiry>> Orphans::EndOf(std::string_view key, Expiry foreign_end) {
+Task<Result<Expiry>> Orphans::EndOf(std::string_view key) {
   const std::optional<CollectionId> id = IdOfMember(key);
   std::optional<Expiry> end;
   if (!id) co_return Expiry::max();
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-    NEAP_CO_LET(end, co_await EndOf(transaction, *id, foreign_end));
+    NEAP_CO_LET(end, co_await EndOf(transaction, *id));
     co_return {};
   }));
   co_return end.value_or(Expiry::max());
 }
 
-Task<Result<std::optional<Expiry>>> Orphans::EndOf(Transaction& transaction, CollectionId id,
-                                                   Expiry foreign_end) const {
+Task<Result<std::optional<Expiry>>> Orphans::EndOf(Transaction& transaction,
+                                                   CollectionId id) const {
   const std::string prefix = PrefixOf(id);
   NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
   if (!first) co_return std::nullopt;
   NEAP_CO_LET(const Owner owner, Decode<Owner>(first->bytes));
   if (owner.family == transaction.hidden_family() || owner.family >= transaction.all_families()) {
     co_return Fail(ErrorKind::kDamaged, "a collection's members name no family of the database");
-  }
-  if (context_.Hides(owner.family, owner.key)) {
-    const std::optional<Cession>& cession = context_.manifest.cession;
-    co_return cession && cession->slots.Contains(SlotOf(owner.key)) ? Expiry::max() : foreign_end;
   }
   NEAP_CO_LET(const auto value, co_await transaction.Get(owner.family, owner.key));
   if (!value || !value->typed) co_return Expiry::min();

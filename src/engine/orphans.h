@@ -33,9 +33,8 @@ class Orphans {
   // come to. Returns a time: none is left of a collection that ended before then.
   Task<Result<Instant>> Reap(std::vector<SliceRef> slices);
   // When the collection that has this key of the hidden family ends, if nothing more is written.
-  // Expiry::min() if it has ended, and Expiry::max() if that is not known. One that is safe in
-  // another partition ends at `foreign_end`.
-  Task<Result<Expiry>> EndOf(std::string_view key, Expiry foreign_end);
+  // Expiry::min() if it has ended, and Expiry::max() if that is not known.
+  Task<Result<Expiry>> EndOf(std::string_view key);
 
  private:
   using Ids = std::set<CollectionId>;
@@ -46,8 +45,7 @@ class Orphans {
   // Judges them in one transaction, once there are `at_least`, and forgets them.
   Task<Result<>> Judge(Ids& ids, std::size_t at_least);
   // Absent if the id has no first entry.
-  Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id,
-                                            Expiry foreign_end = Expiry::min()) const;
+  Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
   // The first live key of the hidden family in the range.
   Task<Result<std::optional<std::string>>> FirstMember(KeyRange range);
   // Gives each ownerless id its first entry back, or deletes its members if no head names it.

@@ -6,7 +6,6 @@
 
 #include "base/rare.h"
 #include "engine/members.h"
-#include "engine/patch.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -29,41 +28,36 @@ constexpr Duration kRefusalRemembered = 3s;
 constexpr std::size_t kMostPageBytes = 4 * kMaxKeyBytes;
 constexpr std::size_t kUsualPageBytes = 4 * kKiB;
 constexpr std::size_t kWeighingBytes = 128;  // For each key.
-// What a worker stores as it takes a job or ends it: a lock, an event, a result.
-constexpr std::size_t kMostNoteBytes = 8 * kKiB;
 
 bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Entry& entry) {
   return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
 }
 
-enum class Weight : std::uint8_t { kRemoval, kNoLarger, kLittleLarger, kLarger };
+enum class Weight : std::uint8_t { kRemoval, kNoLarger, kLarger };
 
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
 Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows) {
-  // The size of each key's last value, unless it is deleted.
-  std::map<std::pair<FamilyIndex, std::string_view>, std::optional<std::size_t>> last;
+  std::map<std::pair<FamilyIndex, std::string_view>, table::Entry> last;
   std::uint64_t restated_bytes = 0;   // Of whole values, which may be of any size.
   std::uint64_t long_page_bytes = 0;  // They count as such, unless a member goes.
   bool puts = false;
   const FamilyIndex hidden = attempt.hidden_family();
   Meter& meter = attempt.meter();
   while (!writes.empty()) {
-    const auto [family, entry, deletes_range, end, patches] = TakeWrite(writes);
+    const auto [family, entry, deletes_range, end] = TakeWrite(writes);
     meter.Spend(kOperationCost);
     if (meter.MustRest()) co_await meter.Rest();
     if (deletes_range || IsCachedScript(attempt, family, entry)) continue;
     if (!meter.Take(kWeighingBytes)) co_return Meter::Starved();
-    const std::size_t value_bytes =
-        patches ? Measure(entry.value).value_or(PatchSizes{}).result_bytes : entry.value.size();
-    last[{family, entry.key}] = entry.tombstone ? std::nullopt : std::optional(value_bytes);
+    last[{family, entry.key}] = entry;
     if (entry.tombstone) continue;
     puts = true;
     const bool structure = entry.typed || (family == hidden && IdOfMember(entry.key));
-    if (!structure || (grows && value_bytes > kMostPageBytes)) {
-      restated_bytes += entry.key.size() + value_bytes;
-    } else if (grows && value_bytes > kUsualPageBytes) {
-      long_page_bytes += value_bytes;
+    if (!structure || (grows && entry.value.size() > kMostPageBytes)) {
+      restated_bytes += entry.key.size() + entry.value.size();
+    } else if (grows && entry.value.size() > kUsualPageBytes) {
+      long_page_bytes += entry.value.size();
     }
   }
   if (!puts) co_return Weight::kRemoval;
@@ -71,33 +65,17 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   std::uint64_t before_bytes = 0;
   std::uint64_t after_bytes = 0;
   std::int64_t fewer_members = 0;
-  for (const auto& [name, value_bytes] : last) {
-    const auto [family, key] = name;
-    NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(family, key));
-    if (old) before_bytes += key.size() + old->bytes.size();
-    if (value_bytes) after_bytes += key.size() + *value_bytes;
-    if (family == hidden) fewer_members += (old ? 1 : 0) - (value_bytes ? 1 : 0);
+  for (const auto& [name, entry] : last) {
+    NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(name.first, entry.key));
+    if (old) before_bytes += entry.key.size() + old->bytes.size();
+    if (!entry.tombstone) after_bytes += entry.key.size() + entry.value.size();
+    if (name.first == hidden) fewer_members += (old ? 1 : 0) - (entry.tombstone ? 0 : 1);
   }
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
   if (fewer_members <= 0) restated_bytes += long_page_bytes;
   if (restated_bytes <= before_bytes / 2 && less) co_return Weight::kRemoval;
-  if (after_bytes <= before_bytes) co_return Weight::kNoLarger;
-  co_return after_bytes <= before_bytes + kMostNoteBytes ? Weight::kLittleLarger : Weight::kLarger;
-}
-
-Task<Result<>> PatchAgain(Attempt& attempt, FamilyIndex family, table::Entry entry) {
-  NEAP_CO_LET(const std::optional<Value> base, co_await attempt.Get(family, entry.key));
-  const auto value = base ? Patched(base->bytes.view(), entry.value) : std::nullopt;
-  if (!value) {
-    // Another write has changed the base, and so the transaction will be run again.
-    if (attempt.Outdated()) co_return {};
-    co_return Fail(ErrorKind::kUnavailable, "a value changed while its write was being weighed");
-  }
-  if (attempt.Patch(family, entry, base->bytes.view())) co_return {};
-  entry.value = *value;
-  attempt.Put(family, entry);
-  co_return {};
+  co_return after_bytes <= before_bytes ? Weight::kNoLarger : Weight::kLarger;
 }
 
 }  // namespace
@@ -124,28 +102,22 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   if (at_limit) {
     const Failure refusal = Refusal();
     NEAP_CO_LET(const Weight weight, co_await Weigh(attempt, writes.view(), grows));
-    if (attempt.only_takers_grow() && weight != Weight::kLarger) grows = false;
-    const bool taken =
-        weight == Weight::kRemoval || ((!grows || weight == Weight::kNoLarger || Bystander()) &&
-                                       co_await Allow(writes.size(), grows));
+    const bool taken = weight == Weight::kRemoval || ((!grows || weight == Weight::kNoLarger) &&
+                                                      co_await Allow(writes.size(), grows));
     if (!taken) {
       NoteRefusal();
       co_return refusal;
     }
   }
   for (std::string_view rest = writes.view(); !rest.empty();) {
-    const auto [family, entry, deletes_range, end, patches] = TakeWrite(rest);
+    const auto [family, entry, deletes_range, end] = TakeWrite(rest);
     if (attempt.meter().MustRest()) co_await attempt.meter().Rest();
     if (deletes_range) {
       KeyRange range{std::string(entry.key), std::optional<std::string>(end)};
       NEAP_CO_LET(const Page page, co_await attempt.Scan(family, range, 1, Contents::kKeys));
-      // A child may yet begin from these files, and must not get heads without their members.
-      if (!page.items.empty() || page.next || context_.manifest.cession)
-        attempt.DeleteRange(family, std::move(range));
+      if (!page.items.empty() || page.next) attempt.DeleteRange(family, std::move(range));
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
-    } else if (patches) {
-      NEAP_CO_TRY(co_await PatchAgain(attempt, family, entry));
     } else if (at_limit && IsCachedScript(attempt, family, entry)) {
       NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
       if (cached) attempt.Put(family, entry);
@@ -172,13 +144,7 @@ std::optional<NodeName> Quota::FullDisk() const {
 
 bool Quota::AtLimit() const {
   const std::uint64_t limit = context_.settings.max_bytes;
-  return (limit > 0 && tree_.own_bytes() >= limit) || context_.journal.ShortOfSpace();
-}
-
-bool Quota::Bystander() const {
-  const std::uint64_t limit = context_.settings.max_bytes;
-  return context_.journal.ShortOfSpace() && (limit == 0 || tree_.own_bytes() < limit) &&
-         2 * held_bytes() < context_.journal.AverageBytes();
+  return (limit > 0 && tree_.size_bytes() >= limit) || context_.journal.ShortOfSpace();
 }
 
 std::uint64_t Quota::AllowanceBytes() const {
@@ -190,18 +156,18 @@ std::uint64_t Quota::AllowanceBytes() const {
                       : std::max(share, context_.settings.max_bytes / kShareOfQuota));
 }
 
-// Overwrites must not keep a queue from being drained. So they get half of it, and on a full disk,
-// whose slack all of its databases share, only a bystander's get any.
+// Overwrites must not keep a queue from being drained. So they get half of it, and none on a full
+// disk, whose slack all of its databases share.
 Task<bool> Quota::Allow(std::size_t bytes, bool grows) {
   io::Runtime& runtime = context_.shared.runtime;
   for (const Uptime deadline = runtime.Now() + kFlushWait;;) {
     const std::uint64_t allowance = AllowanceBytes();
-    if (context_.journal.ShortOfSpace() && ((grows && !Bystander()) || bytes > allowance ||
-                                            context_.journal.OutOfSlack(Bystander()))) {
+    if (context_.journal.ShortOfSpace() &&
+        (grows || bytes > allowance || context_.journal.OutOfSlack())) {
       co_return false;
     }
     if (least_held_bytes_ &&
-        tree_.own_bytes() >= *least_held_bytes_ + (allowance / (grows ? 2 : 1))) {
+        tree_.size_bytes() >= *least_held_bytes_ + (allowance / (grows ? 2 : 1))) {
       Rare<"engine: only deletes are taken">();
       co_return false;
     }
@@ -235,17 +201,10 @@ Failure Quota::Refusal() const {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
     return Fail(ErrorKind::kUnavailable, "{} {}", *full, kFullWords);
   }
-  if (const std::optional<std::uint64_t> limit = context_.journal.WholeMaxBytes()) {
-    return Fail(ErrorKind::kInvalid,
-                "{} {} bytes in this key's partition, and its limit is {}, of which that "
-                "partition has {} for now; writes resume soon if the whole has room, or after a "
-                "twentieth of its data is deleted or has expired",
-                kQuotaWords, tree_.size_bytes(), *limit, context_.settings.max_bytes);
-  }
   return Fail(ErrorKind::kInvalid,
               "{} {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",
-              kQuotaWords, tree_.own_bytes(), context_.settings.max_bytes);
+              kQuotaWords, tree_.size_bytes(), context_.settings.max_bytes);
 }
 
 }  // namespace neap::engine

@@ -26,8 +26,7 @@ class Quota {
   [[nodiscard]] bool Limits(bool grows);
   // Writes take space until what they replace is reclaimed. So at the limit a transaction loses the
   // range deletes that would delete nothing. A removal is always taken. One that stores no more, or
-  // only what a command that can't grow must note, or a little about what it takes from a queue, is
-  // taken while an allowance lasts.
+  // only what a command that can't grow must note, is taken while an allowance lasts.
   Task<Result<>> Vet(Attempt& attempt, bool grows);
   // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
   // fro, and a report must not miss that.
@@ -35,13 +34,11 @@ class Quota {
 
  private:
   [[nodiscard]] std::uint64_t held_bytes() const {
-    return tree_.own_bytes() + memtables_.memory_bytes();
+    return tree_.size_bytes() + memtables_.memory_bytes();
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();
   [[nodiscard]] bool AtLimit() const;
-  // Whether only a disk that others have filled limits it. It may then grow by its allowance.
-  [[nodiscard]] bool Bystander() const;
   // The files may grow by this much while it is at the limit, and as much again may be unflushed.
   [[nodiscard]] std::uint64_t AllowanceBytes() const;
   // Takes the bytes out of the allowance, after a flush if need be.

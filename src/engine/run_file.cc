@@ -24,8 +24,7 @@ constexpr std::size_t kReaderBytes = sizeof(table::Run) + sizeof(pool::StoredSou
 
 RunFile::RunFile(const Context& context, const Run& record)
     : rewritten(record.uncut_at_bytes == context.settings.slice_bytes),
-      clean_from(std::max(record.clean_from, record.oldest_write)),
-      oldest_write(record.oldest_write),
+      clean_from(record.clean_from),
       context_(context),
       record_(record),
       file_(context.shared.store.FindEvenIfDamaged(context.db, id())),
@@ -121,17 +120,9 @@ Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe) {
 }
 
 void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
-               std::string_view start, table::Contents contents, Meter& meter,
-               table::Expected expected) {
-  // Far more than one read takes in.
-  const std::uint64_t wanted = std::min<std::uint64_t>(expected.entries, 1 << 16);
-  std::uint64_t all = 1;
-  for (const RunRef& run : runs) all += run->summary().counts.entries;
-  for (const RunRef& run : runs) {
-    expected.entries = wanted * run->summary().counts.entries / all;
-    layers.push_back(
-        {run->reader().Scan(start, contents, meter, expected), &run->summary().deleted});
-  }
+               std::string_view start, table::Contents contents, Meter& meter) {
+  for (const RunRef& run : runs)
+    layers.push_back({run->reader().Scan(start, contents, meter), &run->summary().deleted});
 }
 
 std::optional<std::string_view> LeastKey(RunSpan runs) {

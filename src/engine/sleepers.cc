@@ -52,7 +52,6 @@ struct Sleepers::Sleeper {
   Sleepers& sleepers;
   Places& places;
   std::vector<Places::iterator> taken;
-  std::uint64_t group = 0;
   bool standing_by = false;
   bool returns = false;  // Its host will send a try that says whose it is.
   Signal woken;
@@ -69,7 +68,6 @@ Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   Places& readers = precedes ? readers_ : listeners_;
   Sleeper sleeper(*this, vigil.takes ? takers_ : readers);
   sleeper.returns = precedes;
-  sleeper.group = vigil.group;
   // A put may leave a large stream's head as it was, so only its place tells what it has missed.
   const auto current = [&](const std::string& key) {
     const auto own = woken_.find({Hash(vigil.family, key), vigil.since});
@@ -85,7 +83,7 @@ Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
   co_await sleeper.woken.Wait();
 }
 
-void Sleepers::OnWrites(const Bytes& logged, const Memtable& memtable) {
+void Sleepers::OnWrites(const Bytes& logged) {
   for (std::string_view writes = logged.view();
        (has_waiters() || !listeners_.empty() || !unseen_.empty()) && !writes.empty();) {
     const std::string_view from = writes;
@@ -105,19 +103,11 @@ void Sleepers::OnWrites(const Bytes& logged, const Memtable& memtable) {
       continue;
     }
     while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
-    WakeReaders(hash, std::nullopt);
+    while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
     WakeNextTaker(hash);
     if (write.entry.expiry && At(woken_, hash)) {
-      Bytes put = write.patches ? memtable.Patched(write.family, write.entry.key)
-                                : logged.Share(from.substr(0, from.size() - writes.size()));
-      if (!put.empty()) unseen_[hash] = std::move(put);
+      unseen_[hash] = logged.Share(from.substr(0, from.size() - writes.size()));
     }
-  }
-}
-
-void Sleepers::WakeAll() {
-  for (Places* line : {&takers_, &readers_, &listeners_}) {
-    while (!line->empty()) line->begin()->second->Wake();
   }
 }
 
@@ -148,23 +138,6 @@ void Sleepers::WakeNextTaker(std::uint64_t hash) {
   if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
 }
 
-void Sleepers::WakeReaders(std::uint64_t hash, std::optional<std::uint64_t> only_group) {
-  std::map<std::uint64_t, std::size_t> passed;  // By group.
-  std::vector<Instant> chosen;
-  for (const auto& [place, sleeper] : At(readers_, hash)) {
-    if (only_group && sleeper->group != only_group) continue;
-    const std::size_t ahead = sleeper->group == 0 ? 0 : passed[sleeper->group]++;
-    if (ahead == 0) chosen.push_back(place.second);
-    if (ahead == 1 && !std::exchange(sleeper->standing_by, true)) sleeper->WakeIn(kStandby);
-  }
-  for (const Instant since : chosen) {
-    // It may have named the key twice, or have a vigil left that its host has given up on.
-    for (const Place place(hash, since); readers_.contains(place);) {
-      WakeAhead(readers_.find(place), false);
-    }
-  }
-}
-
 void Sleepers::Expect(Place place, Precedence precedence) {
   woken_.insert_or_assign(place, precedence);
   if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
@@ -173,7 +146,7 @@ void Sleepers::Expect(Place place, Precedence precedence) {
 void Sleepers::WakeAhead(Places::iterator place, bool takes) {
   const auto [at, sleeper] = *place;
   sleeper->Wake();
-  Expect(at, {runtime_.Now(), takes, 1, sleeper->group});
+  Expect(at, {runtime_.Now(), takes, 1});
 }
 
 void Sleepers::OnVisit(const Visit& visit) {
@@ -203,11 +176,6 @@ void Sleepers::GiveUp(Place place) {
 
 void Sleepers::PassOn(Place place) {
   const auto own = woken_.extract(place);
-  if (own && own.mapped().group != 0) {
-    const std::uint64_t group = own.mapped().group;
-    const auto fellow = [group](const auto& each) { return each.second.group == group; };
-    if (std::ranges::none_of(At(woken_, place.first), fellow)) WakeReaders(place.first, group);
-  }
   if (!own || !own.mapped().takes || own.mapped().puts == 0) return;
   // It took from another key, or has gone, and so what woke it is for the next in line.
   const auto hurries = [](const auto& each) { return each.second.takes && each.second.puts > 0; };
@@ -220,11 +188,6 @@ std::size_t Sleepers::UnseenPuts(FamilyIndex family, std::string_view key) const
   return most;
 }
 
-bool Sleepers::HasPlace(FamilyIndex family, std::string_view key, Instant since) const {
-  const Place place(Hash(family, key), since);
-  return woken_.contains(place) || takers_.contains(place) || readers_.contains(place);
-}
-
 bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
   const std::uint64_t hash = Hash(family, key);
   return At(woken_, hash) || At(takers_, hash) || At(readers_, hash);
@@ -235,7 +198,7 @@ bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
 bool Sleepers::Precedes(std::uint64_t hash, Removal removal, Uptime since) const {
   if (runtime_.Now() >= since + kPrecedence) return false;
   return std::ranges::any_of(At(woken_, hash), [&](const auto& each) {
-    const auto& [woken, takes, puts, group] = each.second;
+    const auto& [woken, takes, puts] = each.second;
     return puts > removal.spared_puts && (takes || removal.later_puts || woken <= since);
   });
 }
@@ -284,7 +247,10 @@ void Sleepers::Sweep() {
     if (now - precedence.woken >= kPrecedence) lapsed.push_back(place);
   }
   for (const Place& place : lapsed) PassOn(place);
-  std::erase_if(unseen_, [this](const auto& each) { return At(woken_, each.first).empty(); });
+  std::erase_if(unseen_, [this](const auto& each) {
+    return std::ranges::none_of(At(woken_, each.first),
+                                [](const auto& place) { return place.second.puts > 0; });
+  });
   precedence_ended_.NotifyAll();
   if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }

@@ -12,7 +12,6 @@
 #include <utility>
 #include <vector>
 
-#include "engine/memtable.h"
 #include "engine/transaction.h"
 #include "engine/writes.h"
 #include "io/runtime.h"
@@ -41,20 +40,16 @@ class Sleepers {
   }
   // One that `precedes` has precedence once it is woken.
   Task<> Await(const Vigil& vigil, bool precedes);
-  // Call with each entry of writes as it is logged, once the memtable has taken it.
-  void OnWrites(const Bytes& logged, const Memtable& memtable);
+  // Call with each entry of writes as it is logged.
+  void OnWrites(const Bytes& logged);
   // Call once the try has taken effect, and after OnWrites.
   void OnVisit(const Visit& visit);
-  // Ends every vigil, as if its time were up.
-  void WakeAll();
 
   // See Transaction. One that has been giving way since then waits no longer than kPrecedence.
   [[nodiscard]] bool has_waiters() const {
     return !takers_.empty() || !readers_.empty() || !woken_.empty();
   }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
-  // For a client's try. If so, it has had that place since its last.
-  [[nodiscard]] bool HasPlace(FamilyIndex family, std::string_view key, Instant since) const;
   [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) const;
   // What was last put there, if it expires and some client has yet to see it.
   [[nodiscard]] std::optional<Value> Unseen(FamilyIndex family, std::string_view key) const;
@@ -78,15 +73,12 @@ class Sleepers {
     bool takes = false;
     // Since it last looked. With none it is only between two vigils, and nobody waits for it.
     std::size_t puts = 0;
-    std::uint64_t group = 0;  // As in its Vigil, if a put woke it in the others' stead.
   };
 
   void ForgetUnseen(const Write& write, std::uint64_t hash);
   void Expect(Place place, Precedence precedence);
   void WakeAhead(Places::iterator place, bool takes);
   void WakeNextTaker(std::uint64_t hash);
-  // Those that are in no group and the first of each, or else the first of that group alone.
-  void WakeReaders(std::uint64_t hash, std::optional<std::uint64_t> only_group);
   void GiveUp(Place place);
   void PassOn(Place place);
   [[nodiscard]] bool Precedes(std::uint64_t hash, Removal removal, Uptime since) const;

@@ -17,9 +17,7 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/time.h"
-#include "engine/forecast.h"
 #include "engine/listing.h"
-#include "engine/slot_use.h"
 #include "table/cursor.h"
 #include "table/entry.h"
 #include "table/lookup.h"
@@ -58,24 +56,8 @@ struct Page {
 };
 
 struct Tally {
-  static constexpr std::size_t kFieldsInV3 = 2;
-
-  // It takes on the `next` of `more`.
-  void Add(const Tally& more) {
-    keys += more.keys;
-    next = more.next;
-    lasting += more.lasting;
-    expiring += more.expiring;
-    ttl_sum_ms += more.ttl_sum_ms;
-  }
-  [[nodiscard]] bool knows_expiries() const { return lasting + expiring == keys; }
-
   std::uint64_t keys = 0;
   std::optional<std::string> next;  // As in Page.
-  // Only CountAll gives the rest, from format 4.
-  std::uint64_t lasting = 0;
-  std::uint64_t expiring = 0;
-  double ttl_sum_ms = 0;
 };
 
 // A moment in one database's history. It means nothing to another database.
@@ -86,17 +68,12 @@ struct Mark {
 
 // A wait for any of some keys to be put.
 struct Vigil {
-  static constexpr std::size_t kFieldsInV3 = 5;
-
   FamilyIndex family = 0;
   std::vector<std::string> keys;
   Duration most{};
   // It means to take what comes. Of those that do, a put wakes the one whose `since` is earliest.
   bool takes = true;
   Instant since{};
-  // From format 4. Readers that have the same, unless it is zero, share what comes. A put wakes the
-  // earliest of each such group.
-  std::uint64_t group = 0;
 };
 
 // How a blocked client's try has ended.
@@ -135,14 +112,6 @@ class Transaction {
   [[nodiscard]] virtual Instant log_time() const { return now(); }
   // How far now() may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
-  // From now on it finds keys that have expired, as long as Journal::KeepsExpired keeps them.
-  void SeeExpired() { sees_expired_ = true; }
-  [[nodiscard]] bool sees_expired() const { return sees_expired_; }
-  // Whether a key that is given this expiry may as well be deleted.
-  [[nodiscard]] bool HasPassed(std::optional<Expiry> expiry) const {
-    return expiry && !sees_expired_ &&
-           *expiry <= std::chrono::floor<std::chrono::milliseconds>(PeekTime());
-  }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }
   // The same for an expiry that is given to NoteExpiry, and used for nothing else.
@@ -150,11 +119,6 @@ class Transaction {
   // An expiry that counts from MovableLifeStart is put off if the transaction is logged late.
   virtual void NoteExpiry(Expiry /*expiry*/, bool /*from_life_start*/) {}
   [[nodiscard]] virtual bool HasTtl(FamilyIndex /*family*/) const { return false; }
-  // The expiry that the family's TTL leaves to a key that is put with this one.
-  [[nodiscard]] virtual std::optional<Expiry> BoundByFamily(FamilyIndex /*family*/,
-                                                            std::optional<Expiry> expiry) {
-    return expiry;
-  }
   // Whether a write that leaves this value as it is must store it all the same, for its expiry.
   [[nodiscard]] bool Renews(FamilyIndex family, const Value& value) const {
     return value.by_family || HasTtl(family);
@@ -173,14 +137,6 @@ class Transaction {
     if (number < all_families() - 1) return static_cast<FamilyIndex>(number + 1);
     return Fail(ErrorKind::kUnavailable, "column family {} is not ready yet", number);
   }
-  // The slots whose keys it may write. Null unless the database is a partition.
-  [[nodiscard]] virtual const SlotSet* slots() const { return nullptr; }
-  // From now on, slot_use() takes in every key and range of the tenant's that is read or written.
-  void RestartSlotUse() { slot_use_.emplace(); }
-  // Null until then.
-  [[nodiscard]] SlotUse* slot_use() { return slot_use_ ? &*slot_use_ : nullptr; }
-  // It may be null, and must be taken back before it is destroyed.
-  virtual void set_forecast(Forecast* /*forecast*/) {}
   // A random number.
   virtual std::uint64_t Draw() = 0;
 
@@ -237,12 +193,6 @@ class Transaction {
                                                         Instant /*since*/) {
     co_return std::nullopt;
   }
-  // For a blocked client that has found nothing: whether a collection may have been put there and
-  // have expired, while the client had no place to be shown it in.
-  virtual Task<Result<bool>> MayHaveMissed(FamilyIndex /*family*/, std::string_view /*key*/,
-                                           Instant /*since*/) {
-    co_return false;
-  }
   // A Vigil::since that no other client has.
   virtual Instant NewWait() { return {}; }
   // Ends a client's precedence at these keys, if and when the transaction takes effect. One that
@@ -256,22 +206,12 @@ class Transaction {
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.
   virtual void NoteStep(bool /*grows*/) {}
-  // It has taken something from a queue, so a quota lets it store a little about that.
-  virtual void NoteTaken() {}
-  // Since its first run began.
-  [[nodiscard]] virtual Duration Elapsed() const { return {}; }
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {
     Put(family, {key, value, expiry});
   }
   virtual void Put(FamilyIndex family, const table::Entry& entry) = 0;
-  // As Put, but the entry's value is a patch (engine/patch.h). `base` is what Get gave, and is
-  // still held. If it returns false it has done nothing, and the whole value must be put.
-  [[nodiscard]] virtual bool Patch(FamilyIndex /*family*/, const table::Entry& /*entry*/,
-                                   std::string_view /*base*/) {
-    return false;
-  }
   // For a large value, which is the pieces end to end. It rests as it copies them.
   virtual Task<> PutGradually(FamilyIndex family, table::Entry entry,
                               std::span<const std::string_view> pieces) {
@@ -286,22 +226,9 @@ class Transaction {
   // About how much it has written. Undo takes back all that was written since it gave that figure.
   [[nodiscard]] virtual std::size_t written_bytes() const = 0;
   virtual void Undo(std::size_t written_bytes) = 0;
-  // Runs a part that belongs to another client than the rest does. If that fails, or would make the
-  // whole wait or fail, it is taken back and this returns false.
-  [[nodiscard]] virtual bool TryPart(Task<Result<>> /*part*/) { return false; }
 
  protected:
   ~Transaction() = default;
-
-  // Whatever reads or writes calls one of these first.
-  void UseKey(FamilyIndex family, std::string_view key) {
-    if (slot_use_ && family != hidden_family()) [[unlikely]]
-      slot_use_->AddKey(key);
-  }
-  void UseRange(FamilyIndex family) {
-    if (slot_use_ && family != hidden_family()) [[unlikely]]
-      slot_use_->ranged = true;
-  }
 
  private:
   [[nodiscard]] Result<Expiry> LifeStartAt(Instant time) const {
@@ -310,9 +237,6 @@ class Transaction {
     return std::chrono::floor<std::chrono::milliseconds>(time) +
            std::chrono::ceil<std::chrono::milliseconds>(lag);
   }
-
-  std::optional<SlotUse> slot_use_;
-  bool sees_expired_ = false;
 };
 
 }  // namespace neap::engine

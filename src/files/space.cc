@@ -21,8 +21,6 @@ struct Margin {
 constexpr Margin kLogMargin{32, 64 * kMiB};
 // Other hosts' primaries hear that this one is full only with their next heartbeat.
 constexpr Margin kStoppingMargin{16, 256 * kMiB};
-// What the small databases of a full disk may add together, however far a large one has overshot.
-constexpr Margin kBystandersMargin{128, 32 * kMiB};
 
 // Other programs may fill the disk or free it, so even a host that writes nothing must look.
 constexpr Duration kMeasureEvery = 1s;
@@ -112,11 +110,9 @@ Task<> Space::Measure() {
   measured_at_ = runtime_.Now();
   written_when_measured_ = written_bytes;
   passing_when_measured_ = std::max(passing_bytes, ledger_->passing_bytes);
-  // Passing bytes may be slow to go, and reserved and unflushed ones are still to come. The log
-  // must not run out meanwhile.
-  const std::uint64_t coming_bytes = ledger_->reserved_bytes + needs_.unflushed_bytes();
-  const std::uint64_t spare = std::min(
-      spare_bytes(), Less(measured_.free_bytes, coming_bytes + (2 * kLogMargin.Of(measured_))));
+  // Passing bytes may be slow to go, and the log must not run out meanwhile.
+  const std::uint64_t spare =
+      std::min(spare_bytes(), Less(measured_.free_bytes, 2 * kLogMargin.Of(measured_)));
   measure_after_bytes_ =
       written_bytes +
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
@@ -127,14 +123,9 @@ Task<> Space::Measure() {
       measured_.free_bytes + passing_when_measured_ + (kStoppingMargin.Of(measured_) / 2) <=
           reserve_bytes() ||
       measured_.free_bytes <= 2 * kLogMargin.Of(measured_) || measured_.short_of_inodes(low_);
-  const std::uint64_t added_bytes = low ? needs_.bystanders_bytes() : 0;
-  const bool spares_bystanders = spent && measured_.free_bytes > kLogMargin.Of(measured_) &&
-                                 !measured_.short_of_inodes(low_) &&
-                                 added_bytes < kBystandersMargin.Of(measured_);
-  const bool changed = low != low_ || spent != spent_ || spares_bystanders != spares_bystanders_;
+  const bool changed = low != low_ || spent != spent_;
   low_ = low;
   spent_ = spent;
-  spares_bystanders_ = spares_bystanders;
   if (changed) changed_();
 }
 

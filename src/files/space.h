@@ -36,8 +36,6 @@ class Space {
   struct Needs {
     std::function<std::uint64_t()> unflushed_bytes = [] { return 0; };
     std::function<std::uint64_t()> largest_slice_bytes = [] { return 0; };
-    // What small databases have added since the disk became low. It is asked only while it is.
-    std::function<std::uint64_t()> bystanders_bytes = [] { return 0; };
   };
 
   // Bytes that count in one of the ledger's sums for as long as this lasts.
@@ -60,8 +58,7 @@ class Space {
 
   Space(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
 
-  // From now on it keeps low() true to the disk, and calls `changed` when that, spent() or
-  // spares_bystanders() changes.
+  // From now on it keeps low() true to the disk, and calls `changed` when that or spent() changes.
   void Watch(Needs needs, std::function<void()> changed);
 
   // Room that is set aside, and not yet written.
@@ -80,8 +77,6 @@ class Space {
   // It is low, and half of the room for writes on their way has gone too. Only removals may use
   // more.
   [[nodiscard]] bool spent() const { return spent_; }
-  // It is spent, but not by its small databases, and they have some room of their own left.
-  [[nodiscard]] bool spares_bystanders() const { return spares_bystanders_; }
   // How much new data it can take, once the work under way is done.
   [[nodiscard]] std::uint64_t spare_bytes() const;
   [[nodiscard]] std::uint64_t reserve_bytes() const { return KeptFrom(Purpose::kCopy); }
@@ -109,7 +104,6 @@ class Space {
   std::uint64_t measure_after_bytes_ = 0;  // Of `written_bytes_`.
   bool low_ = false;
   bool spent_ = false;
-  bool spares_bystanders_ = false;
   Signal measure_wanted_;
   Scope scope_;
 };

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "archive/lag.h"
 #include "catalog/load.h"
 #include "catalog/records.h"
 #include "engine/manifest.h"
@@ -19,7 +18,6 @@
 #include "purge/places.h"
 #include "redis/server.h"
 #include "replication/counters.h"
-#include "replication/image.h"
 #include "replication/messages.h"
 #include "rpc/channel.h"
 #include "tenancy/shortage.h"
@@ -37,7 +35,6 @@ struct FolderReport {
 
 struct HostReport {
   static constexpr bool kAdvisory = true;
-  static constexpr std::size_t kFieldsInV3 = 34;
 
   NodeName name;
   std::string version;
@@ -74,9 +71,6 @@ struct HostReport {
   bool has_unread_folder = false;            // So it may have replicas that it does not report.
   bool frozen = false;  // It saw etcd replaced, and changes nothing there until a rebuild ends.
   std::uint64_t strays = 0;  // Its replicas of databases that the catalog lacks.
-  // The `cache` that would hold the indexes of the files that it reads. Zero if it has as much.
-  std::uint64_t wanted_cache_bytes = 0;
-  archive::Lag archive;
 };
 
 struct DescribeHost {
@@ -115,7 +109,7 @@ struct DescribeLoad {
   using Reply = LoadReport;
 };
 
-enum class Role : std::uint8_t { kNone, kFollower, kPrimary };
+enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
   static constexpr std::size_t kFieldsInV3 = 23;
@@ -149,8 +143,6 @@ struct ReplicaReport {
   std::optional<Instant> unstepped_time;
   // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
   bool unchecked = false;
-  std::optional<SlotSet> slots;     // A partition's, by its manifest.
-  std::uint64_t foreign_bytes = 0;  // About so many of `bytes` are other partitions' keys.
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {
@@ -297,16 +289,26 @@ struct Salvage {
   std::vector<FileId> files;
 };
 
-using replication::Image;
+// One moment of a database, all of it in files.
+struct Image {
+  static constexpr std::size_t kFieldsInV1 = 2;
+  static constexpr std::size_t kFieldsInV2 = 2;
 
-// To the primary. The files stay until the channel closes or falls idle: see host/copies/loans.h.
+  engine::Manifest manifest;
+  Instant time{};
+  std::optional<clock::Mark> clock;  // The one that its times go by, if no other has checked it.
+
+  [[nodiscard]] Instant TimeOfDay() const { return manifest.schedule.setback.TimeOfDay(time); }
+};
+
+// To the primary. The files stay until the channel closes or falls idle: see host/loans.h.
 struct Export {
   static constexpr rpc::Type kType = 57;
   using Reply = Image;
   DbId id{};
 };
 
-// These two are sent on the channel of an Export. See host/copies/sealing.h.
+// These two are sent on the channel of an Export. See host/sealing.h.
 struct Borrow {
   static constexpr rpc::Type kType = 69;
   struct Wanted {

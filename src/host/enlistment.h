@@ -9,8 +9,8 @@
 
 namespace neap::host {
 
-// Whether the host may lead it with no follower, as far as it has heard: one that is cut off misses
-// a change to `wanted`.
+// Whether the host may lead it with no backup, as far as it has heard: one that is cut off misses a
+// change to `wanted`.
 [[nodiscard]] bool MayLeadAlone(const catalog::Database& record, const NodeName& host);
 
 // Each step waits for the catalog for as long as that takes. Call them in order.

@@ -26,12 +26,10 @@ class S3Client {
     // an equals sign after each of its names. Debian 12's libcurl does none of that.
     std::string target;
     Bytes body;
-    std::string condition;  // A whole header. Such a request is sent at most once.
   };
   struct Response {
     long status = 0;
     std::string body;
-    std::string tag;  // Its ETag.
   };
 
   S3Client(os::Runtime& runtime, S3Access access);

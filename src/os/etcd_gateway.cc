@@ -17,8 +17,6 @@ using Json = EtcdGateway::Json;
 constexpr Duration kProbeLimit = 1s;
 // After so long a call has its member checked, and after twice that it may be given up.
 constexpr Duration kSuspicion = 400ms;
-// While that call waits, a member that failed its check is checked again this often.
-constexpr Duration kRecheck = 150ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
@@ -32,10 +30,6 @@ constexpr std::size_t kInlineParseBytes = 128 * kKiB;
 std::int64_t RebuiltAt(const Json& range) {
   const Json& pairs = Field(range, "kvs");
   return pairs.empty() ? 0 : NumberOf(BytesOf(Field(pairs.front(), "value")));
-}
-
-std::int64_t TermOf(const Json& reply) {
-  return NumberOf(Field(Field(reply, "header"), "raft_term"));
 }
 
 Result<Json> ParseObject(const std::string& text) {
@@ -180,9 +174,7 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
   for (std::size_t left = endpoints_.size();; --left) {
     const std::size_t endpoint = current_;
     const Uptime soon = runtime_.Now() + kProbeLimit;
-    // Each caller need not find out for itself that a member is silent.
-    const Uptime silent = dialled_.contains(endpoint) ? dialled_.at(endpoint) + kProbeLimit : soon;
-    Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? silent : std::max(soon, deadline));
+    Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? soon : std::max(soon, deadline));
     if (line) co_return line;
     Abandon(endpoint);
     if (left == 1 || runtime_.Now() >= deadline) {
@@ -211,52 +203,29 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::AwaitLine(std::size_t endpoint, Upt
 std::shared_ptr<Result<>> EtcdGateway::BeginDial(std::size_t endpoint) {
   const auto [entry, is_new] = dials_.try_emplace(endpoint, std::make_shared<Result<>>());
   const std::shared_ptr<Result<>> dial = entry->second;
-  if (is_new) {
-    dialled_[endpoint] = runtime_.Now();
-    scope_.Spawn(Dial(endpoint, dial));
-  }
+  if (is_new) scope_.Spawn(Dial(endpoint, dial));
   return dial;
 }
 
 // A call may be slow because it is large, or because all of etcd is. So this fails only if the
-// member answers no new line either, while the next one does. A check fails while etcd has no
-// leader, so it is repeated until one of the two has answered, which also shows who leads now.
+// member answers no new line either, while the next one does.
 Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
   co_await io::Sleep(runtime_, kSuspicion);
   const std::size_t next = (endpoint + 1) % endpoints_.size();
-  auto own = BeginDial(endpoint);
-  auto other = BeginDial(next);
+  const auto own = BeginDial(endpoint);
+  const auto other = BeginDial(next);
   const auto pending = [this](std::size_t member, const std::shared_ptr<Result<>>& dial) {
     return dials_.contains(member) && dials_.at(member) == dial;
   };
   co_await io::Sleep(runtime_, kSuspicion);
-  const auto answered = [&](std::size_t member, const std::shared_ptr<Result<>>& dial) {
-    return !pending(member, dial) && dial->has_value();
-  };
-  while (!pending(endpoint, own) || !answered(next, other) ||
-         runtime_.Now() - dialled_.at(endpoint) < kSuspicion) {
-    if (!answered(endpoint, own) && !answered(next, other)) {
-      own = BeginDial(endpoint);
-      other = BeginDial(next);
-    }
-    co_await io::Sleep(runtime_, kRecheck);
-  }
+  while (!pending(endpoint, own) || pending(next, other) || !*other) co_await lines_changed_.Wait();
   co_return Fail(ErrorKind::kUnknown, "no answer, though the next member gives one");
-}
-
-// A member passes a write to its leader only once. If that leader is lost with it, the member says
-// nothing until its own limit, of 7 s.
-Task<Result<Json>> EtcdGateway::OnceLeaderChanges(std::int64_t term) {
-  co_await io::Sleep(runtime_, 2 * kSuspicion);
-  while (term_ <= term) co_await lines_changed_.Wait();
-  co_return Fail(ErrorKind::kUnknown, "no answer, and its leader has changed");
 }
 
 Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome) {
   Line line = Open(endpoint);
   *outcome = co_await io::WithTimeout(runtime_, kDialLimit, Probe(line));
   dials_.erase(endpoint);
-  dialled_.erase(endpoint);
   if (*outcome) Keep(std::move(line));
   lines_changed_.NotifyAll();
 }
@@ -286,7 +255,6 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
     ++replacements_;
     mark_found_ = RebuiltAt(reply);
     revision_ = RevisionOf(reply);
-    term_ = TermOf(reply);
     idle_.clear();
   }
   cluster_ = cluster;
@@ -301,10 +269,7 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
 
 Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const Json& request) {
   Task<Result<Json>> exchange = Exchange(line, path, request);
-  if (endpoints_.size() > 1) {
-    exchange = WhenEither(std::move(exchange),
-                          WhenEither(OnceFrozen(line.endpoint), OnceLeaderChanges(term_)));
-  }
+  if (endpoints_.size() > 1) exchange = WhenEither(std::move(exchange), OnceFrozen(line.endpoint));
   Result<Json> reply = co_await io::WithTimeout(runtime_, kCallLimit, std::move(exchange));
   if (reply) {
     Keep(std::move(line));
@@ -329,7 +294,6 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   NEAP_CO_LET(Json reply, co_await Parse(std::move(parser.get().body())));
   const http::status status = parser.get().result();
   revision_ = std::max(revision_, RevisionOf(reply));
-  term_ = std::max(term_, TermOf(reply));
   if (status == http::status::ok) co_return reply;
   // Even "no space" may come after a write has been applied.
   co_return Fail(status == http::status::bad_request ? ErrorKind::kInvalid : ErrorKind::kUnknown,

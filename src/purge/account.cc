@@ -121,10 +121,6 @@ Instant Account::Through(const NodeName& host) const {
   return least;
 }
 
-Instant Account::Through(Bound apart) const {
-  return std::min(Through(), Proved({.place = apart.place, .through = apart.through}));
-}
-
 std::vector<Line> Account::Behind(Instant target) const {
   std::vector<Line> behind = lines_;
   if (target == undated_) return behind;

@@ -59,9 +59,6 @@ class Account {
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
   [[nodiscard]] Instant Through() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;
-  // The same for every holder and a place that is on none.
-  [[nodiscard]] Instant Through(Bound apart) const;
-  [[nodiscard]] Instant TimeOfDay(Instant time) const { return setback_.TimeOfDay(time); }
   // The places that may still hold something that was deleted before `target`, by the database's
   // time. For a request that no primary has dated, that is all of them.
   [[nodiscard]] std::vector<Line> Behind(Instant target) const;

@@ -9,7 +9,6 @@
 #include <cmath>
 #include <utility>
 
-#include "rdb/crc64.h"
 #include "rdb/packs.h"
 #include "rdb/stream_reader.h"
 
@@ -20,7 +19,6 @@ constexpr int kOldestRedis = 9;
 constexpr int kNewestRedis = 14;
 constexpr int kNewestValkey = 80;
 constexpr std::size_t kShownKeyBytes = 200;
-constexpr std::size_t kPayloadEndBytes = 2 + 8;  // A version and a checksum.
 
 class Reader {
  public:
@@ -33,16 +31,12 @@ class Reader {
     if (input_.ok()) ReadEnd();
     if (input_.ok()) return {};
     const std::string key =
-        in_key_ ? fmt::format(", in key '{}' of database {}", Shown(key_.name), key_.database) : "";
+        in_key_ ? fmt::format(", in key '{}' of database {}",
+                              absl::Utf8SafeCHexEscape(key_.name.substr(0, kShownKeyBytes)),
+                              key_.database)
+                : "";
     return Fail(input_.error()->kind, "{} (at byte {}{})", input_.error()->message, input_.offset(),
                 key);
-  }
-
-  Result<> RunOnPayload(bool valkey) {
-    valkey_ = valkey;
-    ReadAnyValue(static_cast<Code>(input_.Byte()));
-    input_.Expect(input_.AtEnd(), "more follows the value");
-    return input_.ok() ? Result<>() : Failure(*input_.error());
   }
 
  private:
@@ -135,20 +129,15 @@ class Reader {
     in_key_ = code < Code{0x80};
     if (in_key_) key_.name = input_.String();
     if (!input_.ok()) in_key_ = false;
-    ReadAnyValue(code);
-    if (!input_.ok()) return;
-    in_key_ = false;
-    key_.expires_ms.reset();
-  }
-
-  void ReadAnyValue(Code code) {
     const bool foreign = code > Code::kStream3 && valkey_ != (code == Code::kValkeyExpiringHash);
     if (code == Code::kModule) {
       input_.Stop({ErrorKind::kInvalid, "a value has a module's type"});
     } else if (foreign || !ReadValue(code)) {
       input_.Stop({ErrorKind::kTooNew, fmt::format("type {} is unknown", static_cast<int>(code))});
     }
-    if (input_.ok()) Heed(input_, sink_.OnKeyEnd());
+    if (!input_.ok()) return;
+    in_key_ = false;
+    key_.expires_ms.reset();
   }
 
   // Returns false if the code is unknown.
@@ -295,24 +284,6 @@ class Reader {
 
 Result<> Read(Source source, Sink& sink, std::size_t most_string_bytes) {
   return Reader(Input(std::move(source), most_string_bytes), sink).Run();
-}
-
-bool IsSoundPayload(std::string_view payload) {
-  if (payload.size() < kPayloadEndBytes) return false;
-  Input end(payload.substr(payload.size() - kPayloadEndBytes));
-  const std::uint64_t version = end.LittleEndian(2);
-  return (version <= kNewestRedis || version == kNewestValkey) &&
-         end.LittleEndian(8) == Crc64(payload.substr(0, payload.size() - 8));
-}
-
-Result<> ReadPayload(std::string_view payload, Sink& sink, std::size_t most_string_bytes) {
-  const std::size_t size = payload.size() - kPayloadEndBytes;
-  const bool valkey = Input(payload.substr(size)).LittleEndian(2) == kNewestValkey;
-  return Reader(Input(payload.substr(0, size), most_string_bytes), sink).RunOnPayload(valkey);
-}
-
-std::string Shown(std::string_view name) {
-  return absl::Utf8SafeCHexEscape(std::string(name.substr(0, kShownKeyBytes)));
 }
 
 }  // namespace neap::rdb

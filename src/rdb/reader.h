@@ -13,12 +13,4 @@ namespace neap::rdb {
 // type that is unknown, and kInvalid for a module's type or a string that is too long.
 Result<> Read(Source source, Sink& sink, std::size_t most_string_bytes = 64 * kMiB);
 
-// Whether what DUMP gave ends with a version that is known, and with the right checksum.
-[[nodiscard]] bool IsSoundPayload(std::string_view payload);
-// Reads a sound one, as a key with no name. Its errors name nothing.
-Result<> ReadPayload(std::string_view payload, Sink& sink, std::size_t most_string_bytes);
-
-// A key's name, as it is safe to print.
-[[nodiscard]] std::string Shown(std::string_view name);
-
 }  // namespace neap::rdb

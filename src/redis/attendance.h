@@ -20,8 +20,6 @@ class Stalls {
 
   // When the last one ended. That may be now: input is read before timers fire.
   [[nodiscard]] Uptime Ended();
-  // One has just ended that no clock of this machine shows.
-  void Note() { ended_ = runtime_.Now(); }
 
  private:
   void Pulse();
@@ -29,7 +27,6 @@ class Stalls {
   io::Runtime& runtime_;
   io::Timer pulse_;
   Uptime awake_ = runtime_.Now();
-  Instant awake_by_wall_ = runtime_.WallTime();
   Uptime ended_ = Uptime::min();
 };
 

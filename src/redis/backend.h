@@ -13,8 +13,6 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "engine/transaction.h"
-#include "redis/client_list.h"
-#include "redis/slot_map.h"
 
 namespace neap::redis {
 
@@ -29,7 +27,6 @@ struct Login {
 // Data commands that run as one transaction: a stretch of a pipeline, or a MULTI block.
 struct Batch {
   static constexpr bool kAdvisory = true;
-  static constexpr std::size_t kFieldsInV3 = 6;
 
   Bytes commands;  // In a form private to this folder. It crosses the wire when forwarded.
   std::uint32_t operations = 0;  // None for a batch that has been counted already.
@@ -37,15 +34,11 @@ struct Batch {
   bool grows = false;  // It may store more, so quotas and full disks refuse it. Deletes don't.
   Login login;
   std::uint64_t room_bytes = 0;  // The most that its replies may take.
-  bool round = false;            // From format 4: see redis/round.h.
 };
 
 namespace script {
 class Sandboxes;
 }  // namespace script
-
-class Cursors;
-class Leavers;
 
 // Keeps one step's failure from being that of its whole pipeline.
 struct Culprit {
@@ -53,19 +46,11 @@ struct Culprit {
   std::optional<Error> error;  // Once this is set, Execute gives it as that step's reply, and ends.
 };
 
-class SlotCounts;
-
 struct Venue {
   // Where a batch's scripts find what was compiled before. Without it, each starts afresh.
   script::Sandboxes* sandboxes = nullptr;
   DbId db{};
   Culprit* culprit = nullptr;
-  Leavers* leavers = nullptr;  // See redis/round.h.
-  bool importing = false;      // The database follows another server, so tenants may only read.
-  // Where SCAN leaves its cursors for other hosts, under the id of the whole database.
-  Cursors* cursors = nullptr;
-  DbId whole{};
-  SlotCounts* slot_counts = nullptr;
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
@@ -75,9 +60,6 @@ Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std
 
 // Whether any of its steps runs a tenant's own code.
 [[nodiscard]] bool HasScript(const Batch& batch);
-
-// Of a pipeline whose first step names a key.
-[[nodiscard]] HashSlot FirstSlot(const Batch& batch);
 
 // The client that a batch is run for.
 class Caller {
@@ -93,14 +75,6 @@ class Caller {
   ~Caller() = default;
 };
 
-// A partition's primary.
-struct Leader {
-  NodeName host;
-  Address address;  // For clients.
-  bool here = false;
-  bool confirmed = false;  // It said so itself, a moment ago.
-};
-
 // One connection's way to its database.
 class Tenant {
  public:
@@ -109,10 +83,6 @@ class Tenant {
   [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
-  // Its quota, or zero.
-  [[nodiscard]] virtual std::uint64_t max_bytes() const = 0;
-  // Asks each partition's primary how many bytes it stores.
-  virtual Task<Result<std::uint64_t>> Measure() = 0;
   // Asks the primary, which fails it if the password has been changed. Then families() counts every
   // one that was added before this call, and Backend::Locate names that primary or a later one.
   virtual Task<Result<>> Refresh() = 0;
@@ -128,33 +98,17 @@ class Tenant {
   // but kUnknown its writes never take effect.
   // `caller` is null for a batch that the host makes up.
   virtual Task<Result<>> Run(const Batch& batch, std::string& out, Caller* caller) = 0;
-  // The same, in any partition, where Run is for the first. With `in_round` the batch may share its
-  // transaction with others: see redis/round.h.
-  virtual Task<Result<>> RunIn(PartitionIndex /*partition*/, const Batch& batch, std::string& out,
-                               Caller* caller, bool /*in_round*/) {
-    return Run(batch, out, caller);
-  }
-
-  // Both are as far as this host has heard. An ordinary database may become partitioned.
-  [[nodiscard]] virtual bool partitioned() const { return false; }
-  [[nodiscard]] virtual std::shared_ptr<const SlotMap> map() { return SlotMap::OfOnePartition(); }
-  // Asks for a newer map. It may get none.
-  virtual Task<> RefreshMap() { co_return; }
-  // By the record of this host's own replica.
-  [[nodiscard]] virtual bool LeadsHere(PartitionIndex partition) const = 0;
-  virtual Task<Result<Leader>> FindLeader(PartitionIndex partition) = 0;
 };
 
 // For SENTINEL. These are client addresses.
 struct Whereabouts {
   Address primary;
-  std::vector<Address> followers;
+  std::vector<Address> backups;
 };
 
 struct Glanced {
   // What Confirm must be given. Absent if the result is safe to tell already.
   std::optional<std::uint64_t> mark;
-  DbId db{};  // That too. It is the partition that was read.
 };
 
 class Backend {
@@ -165,13 +119,7 @@ class Backend {
   // kNotFound if the name has gone to another database than `id`.
   virtual Task<Result<Whereabouts>> Locate(std::string database, DbId id) = 0;
   // What Server::ListClients gives on all other hosts. It fails rather than leave one out.
-  virtual Task<Result<std::string>> ListClientsElsewhere(DbId id, ClientQuery query) = 0;
-  // Those of this host's clients, and of the databases that it leads.
-  [[nodiscard]] virtual Cursors& cursors() = 0;
-  // Copies one there from the host that drew it, if that still has it.
-  virtual Task<> FetchCursor(DbId /*id*/, FamilyIndex /*family*/, std::uint64_t /*cursor*/) {
-    co_return;
-  }
+  virtual Task<Result<std::string>> ListClientsElsewhere(DbId id) = 0;
 
   // As Tenant::Run, for a batch that only reads, during an annex's visit. Absent if it can't be run
   // here and at once, and `out` is then of no use.

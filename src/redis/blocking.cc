@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "base/sync.h"
-#include "engine/traces.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -18,11 +17,6 @@ constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 constexpr Duration kPause = 100ms;
 // For giving a place back. It would lapse by itself, so no answer is held up for long.
 constexpr Duration kFarewellLimit = 100ms;
-// Between two tries. It leaves the second time to get to the primary.
-constexpr Duration kLongestAbsence = engine::kLongestTracedLife - 10s;
-constexpr std::string_view kMayHaveMissed =
-    "TRYAGAIN the wait was interrupted, and something may have been pushed and have expired "
-    "meanwhile";
 
 // What a wait keeps for each key, beside its name: on the client's host, and on the primary.
 constexpr std::size_t kKeptForKeyBytes = 160;
@@ -44,15 +38,10 @@ Task<Result<>> AwaitHangUp(Session& session) {
 // One command's wait, from its first try to its answer. It owns the client's place on the primary.
 class Wait {
  public:
-  explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {
-    ++session_.seat.presence().blocked;
-  }
+  explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {}
   Wait(const Wait&) = delete;
   Wait& operator=(const Wait&) = delete;
-  ~Wait() {
-    --session_.seat.presence().blocked;
-    session_.waiting_bytes = 0;
-  }
+  ~Wait() { session_.waiting_bytes = 0; }
 
   Task<> Answer(Access access, Args args);
   // Needed unless a try gave the answer, for that gives the place up by itself.
@@ -65,21 +54,16 @@ class Wait {
   Session& session_;
   io::Runtime& runtime_;
   Uptime deadline_ = Uptime::max();
-  std::optional<Blocked> seen_;   // By its latest try.
-  PartitionIndex partition_ = 0;  // Where that was.
+  std::optional<Blocked> seen_;  // By its latest try.
 };
 
 Task<> Wait::Answer(Access access, Args args) {
   const Uptime began = runtime_.Now();
   std::vector<std::string> resolved;
   std::optional<Uptime> waited_from;
-  Uptime tried = began;
-  bool was_away = false;  // For so long that it must not be told that nothing came.
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session_.batch.Add(access, session_.profile.family, words);
-    was_away = was_away || runtime_.Now() - tried > kLongestAbsence;
-    tried = runtime_.Now();
-    Header header{.may_wait = !seen_ || was_away || runtime_.Now() < deadline_};
+    Header header{.may_wait = !seen_ || runtime_.Now() < deadline_};
     if (seen_) header.resumed = seen_->vigil.since;
     std::optional<Footer> footer =
         co_await RunAlone(session_, std::move(header), seen_.has_value());
@@ -87,8 +71,6 @@ Task<> Wait::Answer(Access access, Args args) {
     if (!footer->blocked) co_return seen_.reset();
 
     Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
-    partition_ = session_.partition;
-    if (was_away && tried >= deadline_) co_return session_.reply().Error(kMayHaveMissed);
     session_.waiting_bytes = KeptBytes(blocked, words);
     if (const Result<> held = session_.TryHold(); !held) {
       co_return session_.reply().Error(held.error().message);
@@ -110,18 +92,14 @@ Task<> Wait::Answer(Access access, Args args) {
 Task<bool> Wait::KeepVigil() {
   for (;;) {
     seen_->vigil.most = std::clamp<Duration>(deadline_ - runtime_.Now(), 1us, kLongestVigil);
-    const Uptime asked = runtime_.Now();
-    const Result<> changed = co_await WhenEither(AwaitChange(*session_.tenant, *seen_, partition_),
-                                                 AwaitHangUp(session_));
+    const Result<> changed =
+        co_await WhenEither(AwaitChange(*session_.tenant, *seen_), AwaitHangUp(session_));
     // A connection with much unread input is not told of its end.
     if (const Result<> present = session_.pipe.attendance().Verify(); !present) {
       session_.quitting = true;
       session_.reply().Error(NotDone(present.error()));
       co_return false;
     }
-    // So old a reply may be the last from a dead connection. A try sent over that would be in
-    // doubt.
-    if (changed && runtime_.Now() - asked > kLongestAbsence) continue;
     if (changed) co_return true;
     const ErrorKind kind = changed.error().kind;
     if (!session_.quitting && (kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown)) {
@@ -138,16 +116,8 @@ Task<bool> Wait::KeepVigil() {
 Task<> Wait::GivePlaceBack() {
   if (!seen_) co_return;
   seen_->vigil.most = 0s;
-  std::ignore = co_await io::WithTimeout(runtime_, kFarewellLimit,
-                                         AwaitChange(*session_.tenant, *seen_, partition_));
-}
-
-Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch, PartitionIndex partition = 0) {
-  batch.operations = batch.room_bytes = 0;
-  std::string out;
-  NEAP_CO_TRY(co_await tenant.RunIn(partition, batch, out, nullptr, /*in_round=*/false));
-  NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
-  co_return Aside{Bytes(std::move(out)), std::move(footer)};
+  std::ignore =
+      co_await io::WithTimeout(runtime_, kFarewellLimit, AwaitChange(*session_.tenant, *seen_));
 }
 
 }  // namespace
@@ -169,17 +139,9 @@ Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit) {
 }
 
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
-  for (const std::string_view key : call.resumed ? keys : Args{}) {
-    NEAP_CO_LET(const bool missed,
-                co_await call.transaction.MayHaveMissed(call.family, key, *call.resumed));
-    if (missed) co_return Refusal(kMayHaveMissed);
-  }
   if (!call.may_wait) {
     // The last try of a wait whose time is up.
     if (call.resumed) {
-      // Its host can't know how long it was away, if its clocks stood still.
-      const Duration overdue = call.transaction.NewWait() - *call.resumed - timeout;
-      if (overdue > kLongestAbsence) co_return Refusal(kMayHaveMissed);
       call.reply.Rewind(call.reply_start);
       call.reply.NullArray();
     }
@@ -231,24 +193,16 @@ Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view ste
                              std::string argument) {
   PendingBatch steps;
   steps.Add(access, 0, std::array<std::string_view, 2>{step, argument});
-  co_return co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes}));
+  Batch batch = steps.Seal({.room_bytes = kMaxMessageBytes});
+  batch.operations = batch.room_bytes = 0;
+  std::string out;
+  NEAP_CO_TRY(co_await tenant.Run(batch, out, nullptr));
+  NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
+  co_return Aside{Bytes(std::move(out)), std::move(footer)};
 }
 
-Task<Result<Instant>> AskTimeOfWait(Tenant& tenant, std::string absent_key) {
-  PendingBatch steps;
-  steps.Add(Access::kRead, 0,
-            std::array<std::string_view, 6>{"xread", "block", "1", "streams", absent_key, "$"});
-  NEAP_CO_LET(
-      const Aside answer,
-      co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes, .may_wait = true})));
-  if (answer.footer.blocked) co_return answer.footer.blocked->vigil.since;
-  co_return Fail(ErrorKind::kUnavailable, "its primary cannot tell the time for now");
-}
-
-Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen, PartitionIndex partition) {
-  PendingBatch steps;
-  steps.Add(Access::kRead, 0, std::array<std::string_view, 2>{kAwaitStep, Encode(seen)});
-  NEAP_CO_TRY(co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes}), partition));
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {
+  NEAP_CO_TRY(co_await RunAside(tenant, Access::kRead, kAwaitStep, Encode(seen)));
   co_return {};
 }
 

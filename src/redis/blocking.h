@@ -33,12 +33,8 @@ struct Aside {
 // an operation, and its time is nobody's latency.
 Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
                              std::string argument);
-// The database's time, as the start of a wait gives it. A primary of format 3 has no other way to
-// tell it while clocks disagree, or after they have been set back.
-Task<Result<Instant>> AskTimeOfWait(Tenant& tenant, std::string absent_key);
-// Returns once one of the keys may differ from what was seen or has left that partition, or
-// `seen.vigil.most` has passed.
-Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen, PartitionIndex partition = 0);
+// Returns once one of the keys may differ from what was seen, or `seen.vigil.most` has passed.
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen);
 // Answers a command that may wait.
 Task<> RunBlocking(Session& session, Access access, Args args);
 

@@ -15,8 +15,6 @@
 #include "redis/limits.h"
 #include "redis/pubsub/listener.h"
 #include "redis/server.h"
-#include "redis/statistics.h"
-#include "tenancy/backlog.h"
 #include "tenancy/shares.h"
 
 namespace neap::redis {
@@ -30,10 +28,8 @@ struct Presence {
   using Subscriber = std::function<void(std::string_view channel, std::string_view message)>;
 
   std::shared_ptr<tenancy::Share> share;
-  Statistics* statistics = nullptr;
   std::map<ConnectionId, const Session*> sessions;
-  std::size_t blocked = 0;  // Of those.
-  Semaphore listing{1};     // CLIENT LIST calls every host, so its connections take turns.
+  Semaphore listing{1};  // CLIENT LIST calls every host, so its connections take turns.
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
 };
@@ -45,15 +41,11 @@ struct Commons {
   Server::Options options;
   Address address;
   bool draining = false;
-  Uptime started = runtime.Now();
-  std::function<void(ConnectionId)> close;  // In the next turn.
 
   Counters counters;
   Stalls stalls{runtime};
-  tenancy::Arrears arrears;
-  std::map<DbId, Statistics> statistics;  // They outlast a tenant's connections for a while.
-  Uptime statistics_swept = started;
-  Desks desks{runtime, backend, counters, shares, statistics, options};
+  Desks desks{runtime, backend, counters, options};
+  Cursors cursors{runtime, shares};
   pubsub::Listeners listeners{runtime};
   std::map<DbId, Presence> present;  // Not by name, which may go to another database.
   std::set<ConnectionId> guests;     // Those that have not logged in, oldest first.
@@ -100,7 +92,6 @@ class Seat {
   void Leave();
 
   [[nodiscard]] ConnectionId id() const { return id_; }
-  [[nodiscard]] tenancy::Traffic& traffic() const { return *traffic_; }
   // Only between Join and Leave.
   [[nodiscard]] Presence& presence() const { return presence_->second; }
 
@@ -114,7 +105,6 @@ class Seat {
   Commons& commons_;
   ConnectionId id_;
   std::map<DbId, Presence>::value_type* presence_ = nullptr;
-  tenancy::Traffic* traffic_ = &commons_.shares.guests_traffic();
 };
 
 }  // namespace neap::redis

@@ -1,9 +1,8 @@
-// redis/info.h: INFO, whose figures are the tenant's own.
+// redis/info.h: what INFO says without asking the database.
 #pragma once
 
 #include <string>
 
-#include "base/task.h"
 #include "redis/text.h"
 
 namespace neap::redis {
@@ -12,7 +11,5 @@ struct Session;
 
 // The sections that these words ask for. A script has no session, and is told less.
 [[nodiscard]] std::string InfoText(Args wanted, const Session* session);
-// It brings the figures up to date first.
-Task<> Info(Session& session, Args args);
 
 }  // namespace neap::redis

@@ -10,10 +10,10 @@ constexpr std::size_t kMostKeys = 256;
 // These take nothing away from a list, a sorted set or a stream.
 constexpr auto kHarmless =
     std::to_array<std::string_view>({"lpush", "rpush", "lpushx", "rpushx", "linsert", "zadd",
-                                     "zincrby", "geoadd", "xack", "xclaim", "xautoclaim"});
+                                     "zincrby", "xack", "xclaim", "xautoclaim"});
 // These change keys that their signatures don't show.
-constexpr auto kSweeping = std::to_array<std::string_view>(
-    {"flushdb", "flushall", "delrange", "copy", "sort", "georadius", "georadiusbymember"});
+constexpr auto kSweeping =
+    std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "copy", "sort"});
 // These remove even an entry that came after they were sent.
 constexpr auto kErasing =
     std::to_array<std::string_view>({"del", "unlink", "rename", "flushdb", "flushall"});
@@ -58,7 +58,7 @@ std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std:
 
 }  // namespace
 
-Task<bool> GiveWayToBlocked(Call& call, const Signature& signature, bool follows_put) {
+Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
   if (call.resumed) {
     const bool moves = signature.name == "blmove" || signature.name == "brpoplpush";
     if (moves && call.args[1] != call.args[2] && co_await ExpiredUnseen(call, call.args[2])) {
@@ -76,7 +76,7 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature, bool follows
     return transaction.Awaited(call.family, key);
   };
   // A script need not name its keys. It gives way as it comes to them, but can't be left then.
-  if ((call.may_be_left || follows_put) &&
+  if (call.may_be_left &&
       (sweeps || signature.name.starts_with("eval") || std::ranges::any_of(keys, awaited)) &&
       transaction.HasPutAwaited()) {
     Rare<"redis: a pipeline is cut for a blocked client">();

@@ -10,9 +10,7 @@ namespace neap::redis {
 
 // Before a step, or a command that a script calls.
 // Returns false if it must be left for the next batch, so that this one is logged.
-// With `follows_put`, another client has put an awaited key in this transaction, and so that holds
-// for any step.
-Task<bool> GiveWayToBlocked(Call& call, const Signature& signature, bool follows_put = false);
+Task<bool> GiveWayToBlocked(Call& call, const Signature& signature);
 // After a step, in case it is that of a client which is or was blocked.
 void EndPrecedence(Call& call, const Signature& signature);
 

@@ -19,9 +19,7 @@ constexpr std::size_t kChecksPerTurn = 256;
 class Lobby {
  public:
   Lobby(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Server::Options options)
-      : commons{runtime, backend, shares, options}, sweep_(runtime) {
-    commons.close = std::bind_front(&Lobby::Finish, this);
-  }
+      : commons{runtime, backend, shares, options}, sweep_(runtime) {}
 
   void Admit(std::unique_ptr<io::Stream> stream) {
     if (connections_.size() >=
@@ -33,7 +31,7 @@ class Lobby {
       // Otherwise anyone could lock the tenants out, with no password.
       connections_.erase(ConnectionId{*commons.guests.begin()});
     }
-    const ConnectionId id = commons.options.ids_after + ++commons.counters.accepted_connections;
+    const ConnectionId id = ++commons.counters.accepted_connections;
     connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
     if (patrol_.empty()) patrol_.Spawn(Patrol());
   }
@@ -100,11 +98,7 @@ Task<> Server::Drain() {
   return lobby_->Drain();
 }
 
-void Server::OnStoodStill() { lobby_->commons.stalls.Note(); }
-
-std::string Server::ListClients(DbId db, const ClientQuery& query) const {
-  return VisitClients(lobby_->commons, db, query);
-}
+std::string Server::ListClients(DbId db) const { return DescribeClients(lobby_->commons, db); }
 
 Counters Server::counters() const {
   Counters counters = lobby_->commons.counters;

@@ -49,7 +49,6 @@ class Server {
     // See redis/desk.h. A restless server opens desks and moves connections at random, for tests.
     std::size_t max_desks = 0;
     bool restless = false;
-    std::uint64_t ids_after = 0;  // Those of connections. CLIENT KILL may name another host's.
   };
 
   Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options);
@@ -61,11 +60,8 @@ class Server {
   // two of them. Returns when all are closed, which takes a couple of seconds at most.
   Task<> Drain();
 
-  // The machine was paused with its clocks, so clients may have given up meanwhile.
-  void OnStoodStill();
-
   // CLIENT LIST's lines for the database's connections to this server.
-  [[nodiscard]] std::string ListClients(DbId db, const ClientQuery& query) const;
+  [[nodiscard]] std::string ListClients(DbId db) const;
 
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] DeskCounters desk_counters() const;

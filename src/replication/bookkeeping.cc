@@ -7,7 +7,6 @@
 #include "io/patience.h"
 #include "purge/former_folders.h"
 #include "purge/holders.h"
-#include "replication/relayed_swap.h"
 #include "replication/replica.h"
 #include "replication/timing.h"
 
@@ -104,11 +103,9 @@ Task<> Replica::CorrectRecord() {
     const bool latest = co_await context_.incarnation.Confirm();
     if (lowering && !Shortfall()) continue;
     std::optional<catalog::Database> next = Correction();
-    if (next) {
+    if (latest && next) {
       Rare<"replication: a replica corrected what its record said of its disk">();
-      auto swap =
-          latest ? context_.Swap(record(), *next) : SwapThroughPeer(context_, record(), *next);
-      if (auto outcome = co_await swap) {
+      if (auto outcome = co_await context_.Swap(record(), *std::move(next))) {
         Learn(*std::move(outcome));
         continue;
       }

@@ -1,4 +1,4 @@
-// replication/catalog_confirmer.h: stands in for the followers of a host's only replicas.
+// replication/catalog_confirmer.h: stands in for the backups of a host's only replicas.
 //
 // Only a later start of the same host can take one of those over, and it notes itself in the
 // catalog before it serves. So the heartbeat is a read of that note. A later start also waits until

@@ -1,9 +1,9 @@
 // replication/confirmations.h: shows that a primary still led after a request came.
 //
-// A reply waits until every in-sync follower has answered a heartbeat that was sent after its
-// request came. A follower that answers while it is attached has joined no later epoch, and no
-// later primary can have committed without one of them. An only replica asks the catalog instead.
-// One heartbeat on each link serves all the requests that wait, of all databases.
+// A reply waits until every in-sync backup has answered a heartbeat that was sent after its request
+// came. A backup that answers while it is attached has joined no later epoch, and no later primary
+// can have committed without one of them. An only replica asks the catalog instead. One heartbeat
+// on each link serves all the requests that wait, of all databases.
 //
 // The answers also show whether the request was run by clocks that had stood still.
 #pragma once
@@ -40,8 +40,6 @@ class Confirmations final : Confirmer::Listener {
 
   // Call it whenever a follower has changed, or which of them are required.
   void Review();
-  // The latest mark that has been asked for.
-  [[nodiscard]] Beat wanted() const { return wanted_; }
 
  private:
   struct Asker {

@@ -53,8 +53,6 @@ struct Services {
   bool reads_by_lease = false;  // See host::Options.
 };
 
-struct Context;
-
 // What replication keeps once for the whole host.
 struct Commons {
   // While `muted` returns true, every link is down.
@@ -80,18 +78,11 @@ struct Commons {
   // A handover holds up its database while the catalog changes, so the changes that can wait queue
   // here and not there.
   Semaphore changes{32};
-  // Replays share their threads with flushes, which would otherwise queue behind all of them.
-  Semaphore replays{16};
-  Semaphore idle_replays{2};        // As idle_elections.
-  Uptime handover_awaited_flush{};  // When one last did.
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;
   // The catalog has been told of any data folder that the host had, and no longer finds.
   bool roll_called = false;
-  std::vector<const Context*> folders;
-  // The first listing named these, and no folder showed them. Any log that was set aside may.
-  std::set<DbId> unfound;
 };
 
 // The parts of one data folder that replication is given.

@@ -37,8 +37,7 @@ class Followers {
   [[nodiscard]] bool Present() const;
   // The last entry that enough copies hold, if the primary holds it.
   [[nodiscard]] LogIndex Held() const;
-  // It needs no follower, so only the catalog can tell that another start of its host has taken
-  // over.
+  // It needs no backup, so only the catalog can tell that another start of its host has taken over.
   [[nodiscard]] bool Alone() const;
   // No other replica can have begun to serve by that time, unless a clock has stood still.
   [[nodiscard]] bool Leased(Uptime at) const;

@@ -38,15 +38,16 @@ void Link::SendPing(Uptime now) {
   channel_->Send(Ping{now, answered_, lease()});
 }
 
-void Link::Confirm(Beat beat, const Pong& pong, Uptime now) {
-  asked_again_ = 0;
-  if (pong.answered && standstills_.Suspects({pong.sent, *pong.answered, pong.clock}, now,
-                                             runtime_.WallTime(), own_clock_)) {
-    Rare<"replication: a host found that its clocks had stood still">();
-    OnStoodStill();
-    on_standstill_(*this);
+// The time between two answers lies within that from the first Ping to the second Pong.
+void Link::CompareCounts(const Pong& pong, Uptime now) {
+  if (!pong.answered) return;
+  const auto before = std::exchange(counts_, std::pair(pong.sent, *pong.answered));
+  if (!before ||
+      *pong.answered - before->second <= AtMost(now - before->first) + kLeastStandstill) {
+    return;
   }
-  OnBeatAnswered(beat);
+  Rare<"replication: a host found that its clocks had stood still">();
+  OnStoodStill();
 }
 
 void Link::OnPong(const Pong& pong, Uptime now) {
@@ -57,23 +58,16 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   renewed_.NotifyAll();
   // One hiccup lengthens no lease.
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
+  CompareCounts(pong, now);
   answered_ = pong.answered;
-  const Instant known = ping.beat <= outdated_until_ ? Clock(now).latest : Instant::min();
-  clock_ = {pong.clock.earliest, std::max(known, pong.clock.latest + AtMost(now - pong.sent))};
-  if (const Duration silence = now - std::exchange(last_pong_, now);
-      AtMost(silence) - silence >= clock::kTolerance) {
-    drift_ = DriftInDoubt(now) + AtMost(silence) - silence;
-    drift_doubted_until_ = now + AtMost(clock::kDoubt) + kPeersHeard;
-  }
+  clock_ = {pong.clock.earliest, pong.clock.latest + AtMost(now - pong.sent)};
+  last_pong_ = now;
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
-  // late. It could hide a standstill too.
+  // late.
   const bool late = now - pong.sent > clock::kTolerance;
-  if (!std::exchange(late_, late) && late) {
-    if (asked_again_ == 0) asked_again_ = next_beat();
-    SendPing(now);
-  }
+  if (!std::exchange(late_, late) && late) SendPing(now);
   if (beat_wanted()) OnBeatWanted();
-  if (ping.beat >= asked_again_) Confirm(ping.beat, pong, now);
+  OnBeatAnswered(ping.beat);
   if (up_ && condition_ == pong.condition && more_ == pong.more) return;
   up_ = true;
   hung_up_ = refused_ = false;
@@ -115,24 +109,12 @@ std::shared_ptr<Link> Links::To(const NodeName& peer) {
   if (links_.empty()) timer_.Set(kTick, [this] { Tick(); });
   std::shared_ptr<Link>& link = links_[peer];
   if (!link) {
-    link = std::make_shared<Link>(runtime_, clock_, last_beat_,
-                                  std::bind_front(&Links::OnStoodStill, this));
+    link = std::make_shared<Link>(runtime_, last_beat_);
     link->to_self_ = peer == self_;
     Dial(peer, *link);
   }
   link->unused_ticks_ = 0;
   return link;
-}
-
-// What is remembered of the other peers' clocks has stood still too, and would outvote the witness.
-void Links::OnStoodStill(const Link& witness) {
-  const Uptime now = runtime_.Now();
-  const Instant latest = witness.Clock(now).latest;
-  for (const auto& [peer, link] : links_) {
-    link->clock_.latest += std::max(latest - link->Clock(now).latest, Duration::zero());
-    link->outdated_until_ = last_beat_;
-  }
-  on_standstill_();
 }
 
 void Links::Redial() {

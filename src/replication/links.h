@@ -9,7 +9,6 @@
 
 #include "catalog/directory.h"
 #include "clock/own_clock.h"
-#include "clock/standstill.h"
 #include "replication/confirmer.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
@@ -28,14 +27,8 @@ class Link final : public Confirmer {
     ~Watcher() = default;
   };
 
-  Link(io::Runtime& runtime, clock::OwnClock& own_clock, Beat& last_beat,
-       std::function<void(const Link&)> on_standstill)
-      : Confirmer(last_beat),
-        runtime_(runtime),
-        own_clock_(own_clock),
-        on_standstill_(std::move(on_standstill)),
-        down_since_(runtime.Now()),
-        beat_(runtime) {}
+  Link(io::Runtime& runtime, Beat& last_beat)
+      : Confirmer(last_beat), runtime_(runtime), down_since_(runtime.Now()), beat_(runtime) {}
 
   // Null unless the peer is answering. A channel that falls silent is closed.
   [[nodiscard]] rpc::Channel* channel() const { return up_ ? channel_.get() : nullptr; }
@@ -64,11 +57,6 @@ class Link final : public Confirmer {
   [[nodiscard]] clock::Reading Clock(Uptime now) const {
     return {clock_.earliest + AtLeast(now - last_pong_), clock_.latest + AtMost(now - last_pong_)};
   }
-  // After a silence, the host at either end may take this much of its clocks' drift for a step. It
-  // is zero once both have ceased to doubt that.
-  [[nodiscard]] Duration DriftInDoubt(Uptime now) const {
-    return now < drift_doubted_until_ ? drift_ : Duration::zero();
-  }
 
   // For each request that needs a lease. One is short, and lapses between the heartbeats of a link
   // that has had no such request lately.
@@ -87,14 +75,12 @@ class Link final : public Confirmer {
 
   void OnBeatWanted() override;
   void SendPing(Uptime now);
-  void Confirm(Beat beat, const Pong& pong, Uptime now);
+  void CompareCounts(const Pong& pong, Uptime now);
   void OnPong(const Pong& pong, Uptime now);
   void Drop(Uptime last_heard);
   void Announce();
 
   const io::Runtime& runtime_;
-  clock::OwnClock& own_clock_;
-  std::function<void(const Link&)> on_standstill_;
   std::shared_ptr<rpc::Channel> channel_;
   std::string machine_;  // That it was dialled at.
   bool to_self_ = false;
@@ -112,12 +98,9 @@ class Link final : public Confirmer {
   std::vector<Condition> more_;
   clock::Reading clock_;
   Uptime last_pong_{};
-  Duration drift_{};
-  Uptime drift_doubted_until_{};
   std::optional<Uptime> answered_;
-  clock::StandstillWatch standstills_;
-  Beat outdated_until_ = 0;  // Answers up to this one may have left before a standstill.
-  Beat asked_again_ = 0;     // After a late Pong, none before this one confirms anything.
+  // Of the last Pong on any channel: when its Ping left, and by the peer's count when it did.
+  std::optional<std::pair<Uptime, Uptime>> counts_;
 
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;
@@ -155,8 +138,6 @@ class Links {
     co_return co_await link->channel()->Call(message, limit);
   }
 
-  // `told` is called when a peer's answer shows that this machine's clocks stood still.
-  void OnStandstill(std::function<void()> told) { on_standstill_ = std::move(told); }
   [[nodiscard]] clock::OwnClock& clock() { return clock_; }
   // Whether every host of the cluster is on one.
   [[nodiscard]] bool one_machine() const { return one_machine_; }
@@ -174,7 +155,6 @@ class Links {
  private:
   void Tick();
   void Locate();
-  void OnStoodStill(const Link& witness);
   void Tend(const NodeName& peer, Link& link);
   void Dial(const NodeName& peer, Link& link);
   void OnClosed(const NodeName& peer, Link& link);
@@ -188,7 +168,6 @@ class Links {
   Beat& last_beat_;
   std::function<bool()> muted_;
   clock::OwnClock clock_;
-  std::function<void()> on_standstill_ = [] {};
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
   std::map<const rpc::Channel*, Link*> by_channel_;

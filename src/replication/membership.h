@@ -1,6 +1,5 @@
-// replication/membership.h: a primary's changes to its database's configuration. It evicts
-// followers that fail, admits those that have caught up, and hands over to the primary that is
-// wanted.
+// replication/membership.h: a primary's changes to its database's configuration. It evicts backups
+// that fail, admits those that have caught up, and hands over to the primary that is wanted.
 //
 // It makes one change at a time, and always learns the outcome before the next. A follower is
 // required from before its addition is proposed until its removal is on disk.
@@ -22,8 +21,8 @@ class Membership {
     virtual void OnRequiredChanged() = 0;
     // Holds new requests back until Resume, and waits for those in flight. False if they take long.
     virtual Task<bool> Pause() = 0;
-    // False while jobs or flushes are worth waiting for. See replication/handover.h.
-    virtual bool ReadyToHandOver() = 0;
+    // False while jobs in the pool are worth waiting for. A handover would throw them away.
+    virtual bool FinishJobs() = 0;
     virtual void Resume() = 0;
     // Its disk is full, and it can't flush or rewrite. So nothing is purged from any replica.
     [[nodiscard]] virtual bool Cramped() const = 0;

@@ -22,11 +22,9 @@ struct Condition {
   bool failing = false;   // Its disk keeps failing. Peers are told that it is leaving, too.
   bool unproven = false;  // It keeps dying.
   bool slow = false;  // It is much slower than its peers. They are told that it is leaving, too.
-  bool disk_spent = false;         // Beside `disk_low`: it has room only for removals.
-  bool stranded = false;           // It can't reach the pool, though its peers can.
-  bool spares_bystanders = false;  // Beside `disk_spent`: small databases may still write.
+  bool disk_spent = false;  // Beside `disk_low`: it has room only for removals.
+  bool stranded = false;    // It can't reach the pool, though its peers can.
 
-  static constexpr std::size_t kFieldsInV3 = 7;
   static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
 
@@ -38,7 +36,7 @@ struct Ping {
   static constexpr rpc::Type kType = 1;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
-  std::optional<Uptime> heard;    // The last Pong's `answered`. See host/routing/forwarding.h.
+  std::optional<Uptime> heard;    // The last Pong's `answered`. See host/forwarding.h.
   std::optional<Duration> lease;  // If less than kLease will do.
 };
 
@@ -54,7 +52,7 @@ struct Pong {
 };
 
 struct Attached {
-  std::optional<catalog::Database> deposed_by;  // If set, the follower has not attached.
+  std::optional<catalog::Database> deposed_by;  // If set, the backup has not attached.
   Outline outline;
 
   static constexpr bool kAdvisory = true;
@@ -68,10 +66,10 @@ struct Attach {
   static constexpr rpc::Type kType = 3;
   using Reply = Attached;
   catalog::Database record;
-  LogIndex last = 0;  // A follower that has this much has everything committed so far.
+  LogIndex last = 0;  // A backup that has this much has everything committed so far.
 };
 
-// Replaces whatever the follower has after the index `after`.
+// Replaces whatever the backup has after the index `after`.
 struct Append {
   static constexpr rpc::Type kType = 4;
   DbId db{};
@@ -81,8 +79,7 @@ struct Append {
 
   static constexpr bool kAdvisory = true;
 
-  // Files that no copy has, once an operator has accepted loss. A follower can catch up without
-  // them.
+  // Files that no copy has, once an operator has accepted loss. A backup can catch up without them.
   std::vector<FileId> lost;
 };
 
@@ -116,7 +113,7 @@ struct Stocked {
   std::optional<Instant> purged_through;  // Of the whole replica. No longer read.
 };
 
-// Has a follower fetch files that an edit is about to add.
+// Has a backup fetch files that an edit is about to add.
 struct Stock {
   static constexpr rpc::Type kType = 8;
   static constexpr bool kAdvisory = true;
@@ -164,7 +161,7 @@ struct TakeOver {
   DbId db{};
 };
 
-// From a follower that is short of memory.
+// From a backup that is short of memory.
 struct FlushSoon {
   static constexpr rpc::Type kType = 11;
   DbId db{};

@@ -1,28 +1,32 @@
 #include "replication/primary.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
-#include "replication/fitness.h"
-#include "replication/replay.h"
+#include "engine/writes.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
 
+constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
 constexpr Duration kChoreLimit = 1min;
 
-// Whether it keeps flushed writes of an earlier primary for the archive. An heir that has just
-// restarted lacks them, and would leave a gap. A store that is down is waited for only so long.
-bool OwesArchive(Store& store, Uptime now) {
-  constexpr Duration kShippingLimit = 20s;
-  const RecentLog::Kept* const kept = store.recent().oldest();
-  return kept != nullptr && now - kept->since < kShippingLimit &&
-         kept->entries[0].epoch < store.history().last().epoch;
+// Before a handover or a catch-up, a memtable is flushed if it is this much of a full one.
+constexpr std::size_t kLightShare = 16;
+constexpr Duration kLightenLimit = 1s;
+constexpr Duration kLightenAgain = 10s;
+constexpr Duration kCalledOff = 1min;  // A handover that has not asked again for this long.
+
+// New jobs are held back meanwhile, so it is only a part of the lateness that is allowed. But it is
+// always longer than a paced job takes.
+Duration FinishLimit(Duration interval) {
+  return std::clamp<Duration>(schedule::Allowance(interval) / 2, 100s, 15min);
 }
 
 }  // namespace
@@ -53,7 +57,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 
 Task<> Primary::Start(const Uptime& lease_over) {
   co_await Committed(first_index_);
-  const bool had_parts = co_await Replay(context_, store_, engine_, [this] { return Awaited(); });
+  const bool had_parts = co_await Replay();
   while (context_.runtime.Now() < lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
   }
@@ -63,6 +67,37 @@ Task<> Primary::Start(const Uptime& lease_over) {
   readiness_.NotifyAll();
   // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
   if (had_parts) std::ignore = co_await engine_.Flush();
+}
+
+Task<bool> Primary::Replay() {
+  const History& history = store_.history();
+  std::size_t replayed_bytes = 0;
+  const auto breathe = [&](std::size_t bytes) -> Task<> {
+    replayed_bytes += bytes;
+    if (replayed_bytes < kReplayBytesAtOnce) co_return;
+    replayed_bytes = 0;
+    co_await io::Yield(context_.runtime);
+  };
+  Joiner joiner(breathe);
+  bool had_parts = false;
+  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
+  for (LogIndex index = flushed + 1; index <= history.last().index; ++index) {
+    const Entry entry = history.at(index);
+    had_parts |= entry.part != Part::kWhole;
+    std::optional<Bytes> writes = co_await joiner.Add(entry);
+    if (!writes) continue;
+    const std::size_t families = store_.record().settings.all_families();
+    if (entry.part == Part::kWhole || engine::CheckWrites(writes->view(), families)) {
+      for (std::string_view rest = writes->view();; co_await io::Yield(context_.runtime)) {
+        engine_.Replay(index, entry.time, writes->Share(engine::TakeWrites(rest)));
+        if (rest.empty()) break;
+      }
+    } else {
+      spdlog::error("{}: the parts up to entry {} make no writes that a primary could have logged",
+                    store_.record().name, index);
+    }
+  }
+  co_return had_parts;
 }
 
 Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
@@ -78,8 +113,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   // What could not commit is not logged, so that the client can be told that it was not done.
   if (!serving()) membership_.Wake();
   for (;; request.executed = false) {
-    while (paused_ || !serving() || clock_.Unsettled() ||
-           (intent.writes && !store_.record().archiving.stopped_by.empty())) {
+    while (paused_ || !serving() || clock_.Unsettled()) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
       } else if (LacksCatalog()) {
@@ -163,11 +197,11 @@ LogIndex Primary::Log(bool is_edit, Bytes body) {
 
 LogIndex Primary::Log(Entry entry) {
   store_.Append(std::move(entry));
-  if (!dispatch_.pending()) dispatch_.SetLast([this] { Dispatch(); });
+  if (!dispatch_.pending()) dispatch_.Set(Duration::zero(), [this] { Dispatch(); });
   return last().index;
 }
 
-// All the entries of one turn of the loop go to the disk and to the followers together.
+// All the entries of one turn of the loop go to the disk and to the backups together.
 void Primary::Dispatch() {
   const Uptime now = context_.runtime.Now();
   store_.Persist(cutter_.Release(store_.history(), store_.persisted(), now));
@@ -184,7 +218,7 @@ void Primary::Advance() {
     engine_.OnEdit(edit);
     edited = true;
   });
-  // Followers have nothing to do when a write commits, but an edit frees their files and memory.
+  // Backups have nothing to do when a write commits, but an edit frees their files and memory.
   if (edited) Dispatch();
   committed_.NotifyAll();
 }
@@ -199,7 +233,7 @@ Task<> Primary::Ship(std::vector<FileInfo> files) {
 }
 
 Task<Result<>> Primary::Commit(engine::Edit edit) {
-  // First, so that any in-sync follower that logs the edit could go on to commit it alone.
+  // First, so that any in-sync backup that logs the edit could go on to commit it alone.
   NEAP_CO_TRY(co_await followers_.Supply(engine::NewFiles(edit), files::Purpose::kFlush));
   co_await Committed(Log(true, Bytes(Encode(edit))));
   co_return {};
@@ -246,13 +280,36 @@ void Primary::OnRequiredChanged() {
   OnFollowerChanged();
 }
 
-bool Primary::Lighten() { return !serving() || handover_.Lighten(); }
+bool Primary::Lighten() {
+  const std::size_t light_bytes = context_.engines.memory.limits().flush_bytes / kLightShare;
+  if (!serving() || engine_.memory_bytes() < light_bytes) return true;
+  const Uptime now = context_.runtime.Now();
+  if (!lightened_ || now - *lightened_ > kLightenAgain) {
+    Rare<"replication: a primary flushed to lighten its log">();
+    lightened_ = now;
+    FlushSoon();
+  }
+  context_.files.errands().Hurry(store_.id(), files::Purpose::kFlush);
+  return scope_.empty() || now - *lightened_ >= kLightenLimit;
+}
 
-bool Primary::ReadyToHandOver() {
-  const bool can_wait = serving() && !Cramped() && !store_.stripped() &&
-                        Judge(context_.condition).lead == MayLead::kYes;
-  if (can_wait && OwesArchive(store_, context_.runtime.Now())) return false;
-  return handover_.FinishJobs(!serving() || Cramped()) && (!serving() || handover_.FinishFlushes());
+bool Primary::FinishJobs() {
+  const Condition& own = context_.condition;
+  const bool suffering = own.leaving || own.failing || own.slow || own.last_resort() ||
+                         store_.stripped() || !serving() || engine_.throttled() || Cramped();
+  const Uptime now = context_.runtime.Now();
+  if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
+  if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
+    return true;
+  clock_
+      .Review();  // An heir on another machine can't check this one's clock, but may vouch for it.
+  if (context_.engines.pool.WindDown(store_.id(), now - finishing_.value_or(now))) {
+    finishing_.reset();
+    return true;
+  }
+  Rare<"replication: a handover waited for a job">();
+  finishing_ = finishing_.value_or(now);
+  return false;
 }
 
 Task<bool> Primary::Pause() {
@@ -260,17 +317,12 @@ Task<bool> Primary::Pause() {
   cutter_.set_crowded(false);
   requests_.TurnAway();
   const LogIndex in_flight = last().index;
-  const Beat asked = confirmations_.wanted();
   const Uptime deadline = context_.runtime.Now() + kDrainLimit;
   while (store_.history().committed() < in_flight) {
     const Duration left = deadline - context_.runtime.Now();
     // The change that unblocks them can't be made until this returns.
     if (left <= Duration::zero() || !serving()) co_return false;
     co_await io::WaitAtMost(context_.runtime, std::min(left, kTick), committed_);
-  }
-  // A write that has yet to be confirmed would get "outcome unknown".
-  while (!confirmations_.Answered(asked) && serving() && context_.runtime.Now() < deadline) {
-    co_await io::WaitAtMost(context_.runtime, kTick, confirmations_.advanced());
   }
   co_return true;
 }
@@ -281,7 +333,8 @@ void Primary::Resume() {
 }
 
 void Primary::FlushSoon() {
-  if (started_) handover_.FlushSoon();
+  if (!started_ || !scope_.empty()) return;
+  scope_.Spawn([](engine::Engine& engine) -> Task<> { (void)co_await engine.Flush(); }(engine_));
 }
 
 void Primary::Resign(const catalog::Database& record) {
@@ -302,11 +355,6 @@ bool Primary::Accompanied() const {
          context_.runtime.Now() - 2 * kSilence < abandoned_;
 }
 
-std::optional<std::uint64_t> Primary::WholeMaxBytes() const {
-  const std::optional<catalog::Partition>& partition = store_.record().partition;
-  return partition ? std::optional(partition->max_bytes) : std::nullopt;
-}
-
 std::optional<NodeName> Primary::ShortOfSpace() const {
   if (context_.condition.disk_low) return context_.self;
   for (const Follower& follower : followers_) {
@@ -315,14 +363,11 @@ std::optional<NodeName> Primary::ShortOfSpace() const {
   return std::nullopt;
 }
 
-bool Primary::OutOfSlack(bool for_bystander) const {
-  const auto spent = [&](const Condition& condition) {
-    return condition.disk_spent && !(for_bystander && condition.spares_bystanders);
-  };
+bool Primary::OutOfSlack() const {
   for (const Follower& follower : followers_) {
-    if (follower.short_of_space() && spent(follower.condition())) return true;
+    if (follower.short_of_space() && follower.condition().disk_spent) return true;
   }
-  return spent(context_.condition);
+  return context_.condition.disk_spent;
 }
 
 std::string Primary::Obstacle() const {
@@ -336,7 +381,6 @@ std::string Primary::Obstacle() const {
     }
   }
   if (awaited.empty()) {
-    if (!store_.record().archiving.stopped_by.empty()) return "a rewind has stopped its writes";
     return serving() ? "its disks are slow to answer" : "its new primary is starting";
   }
   std::string waiting = fmt::format("its primary, {}, needs a second copy and is waiting for {}",

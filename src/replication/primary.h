@@ -10,7 +10,6 @@
 
 #include "engine/engine.h"
 #include "replication/confirmations.h"
-#include "replication/handover.h"
 #include "replication/membership.h"
 #include "replication/parts.h"
 #include "replication/primary_clock.h"
@@ -49,15 +48,11 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   }
   // Why it is not serving, or not promptly.
   [[nodiscard]] std::string Obstacle() const;
-  // Whether an in-sync follower follows it, or did a moment ago.
+  // Whether an in-sync backup follows it, or did a moment ago.
   [[nodiscard]] bool Accompanied() const;
   // A host that one of its copies is on and that is short of disk space.
   [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
-  [[nodiscard]] std::optional<std::uint64_t> WholeMaxBytes() const override;
-  [[nodiscard]] bool OutOfSlack(bool for_bystander) const override;
-  [[nodiscard]] std::uint64_t AverageBytes() const override {
-    return context_.load.bytes / std::max<std::uint64_t>(context_.load.replicas, 1);
-  }
+  [[nodiscard]] bool OutOfSlack() const override;
 
   void OnStored() { Advance(); }
   void OnRecord();
@@ -65,16 +60,13 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   void OnAck(const rpc::Channel& channel, const Ack& ack);
   void OnDetach(const rpc::Channel& channel);
   void FlushSoon() override;
-  // Tells the followers that it is over. Destroy it next. If this host leads the next epoch too, it
+  // Tells the backups that it is over. Destroy it next. If this host leads the next epoch too, it
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
   [[nodiscard]] Instant Now() override { return clock_.Now(); }
   [[nodiscard]] Instant KeyTime(Instant time) const override { return clock_.KeyTime(time); }
   [[nodiscard]] Duration Lag() override { return clock_.lag(); }
-  [[nodiscard]] bool KeepsExpired() const override {
-    return store_.record().live_import.has_value();
-  }
   [[nodiscard]] const PrimaryClock& clock() const { return clock_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
@@ -96,7 +88,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   void OnRequiredChanged() override;
   bool Lighten() override;
   [[nodiscard]] bool Awaited() const override { return !requests_.empty(); }
-  bool ReadyToHandOver() override;
+  bool FinishJobs() override;
   Task<bool> Pause() override;
   void Resume() override;
   [[nodiscard]] bool Cramped() const override {
@@ -108,6 +100,8 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
            confirmations_.Mark();
   }
   Task<> Start(const Uptime& lease_over);
+  // Returns whether there were any parts.
+  Task<bool> Replay();
   Task<Result<>> Perform(Requests::Request& request, engine::Intent intent,
                          engine::Engine::Body body);
   Task<Result<>> WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work);
@@ -124,8 +118,11 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   LogIndex first_index_;
   bool started_ = false;
   bool paused_ = false;
-  bool loop_crowded_ = false;  // Other tenants were active on this host at the last request.
-  Uptime abandoned_;           // When the last in-sync follower stopped following, if all have.
+  bool loop_crowded_ = false;        // Other tenants were active on this host at the last request.
+  Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
+  std::optional<Uptime> lightened_;  // When Lighten last began a flush.
+  std::optional<Uptime> finishing_;  // Since when a handover has waited for jobs.
+  Uptime asked_to_finish_;
 
   Signal committed_;
   Signal readiness_;
@@ -136,7 +133,6 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   Membership membership_;
   engine::Engine engine_;
   PrimaryClock clock_;
-  Handover handover_{context_, store_, engine_, clock_};
   Requests requests_;
   Requests chores_;
   Scope scope_;

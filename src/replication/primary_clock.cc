@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookEveryWhileHeld = 100ms;
 constexpr Duration kRetry = 1s;
+// By then every peer has been asked for its clock again.
+constexpr Duration kPeersHeard = (kTicksPerPing + 2) * kTick;
 
 bool StoresAnyExpiredBy(const engine::Manifest& manifest, Instant time) {
   const auto has_one =
@@ -141,23 +143,19 @@ bool PrimaryClock::Unsettled() {
 }
 
 // An answer that waited out a pause tells a peer's clock only to within that pause. On a link that
-// is always slow, the next would be no better. A clock that drifted in a pause is vague for longer.
+// is always slow, the next would be no better.
 bool PrimaryClock::JustGrewVague() {
   Duration usual = clock::kLeastStep;
   for (const Follower& follower : followers_) {
     if (follower.required) usual = std::max(usual, follower.link().lease());
   }
-  const Duration excess = time_->Lag(Peek()) - (usual - clock::kLeeway);
-  if (excess <= 0s) {
+  if (time_->Lag(Peek()) <= usual - clock::kLeeway) {
     vague_since_.reset();
     return false;
   }
   const Uptime now = context_.runtime.Now();
   if (!vague_since_) vague_since_ = now;
-  return now - *vague_since_ < kPeersHeard ||
-         std::ranges::any_of(
-             followers_,
-             [&](const Follower& follower) { return excess <= follower.link().DriftInDoubt(now); });
+  return now - *vague_since_ < kPeersHeard;
 }
 
 // Whether the only machine's clock has, and its hosts have yet to agree on that.

@@ -72,7 +72,6 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   opened_beside_set_aside_ = context_.log.set_aside().any();
   persisted_ = durable_ = history_.last().index;
   stored_version_ = record_.version;
-  recent_.OnReplaced();
   holdings_.Need(NeededFiles());
   holdings_.KeepFound(std::move(files));
   CountMemory();
@@ -136,12 +135,7 @@ purge::Places Store::Places() const {
   };
   add_if_unknown(kLooseFiles, context_.files.Floor(id()));
   add_if_unknown(kLog, context_.log.OldestData(id()));
-  const auto has_it_aside = [this](const Context* folder) {
-    return folder->log.set_aside().MayHold(id()) &&
-           (folder == &context_ || context_.commons.unfound.contains(id()));
-  };
-  if (std::ranges::any_of(context_.commons.folders, has_it_aside))
-    places.push_back({kLogSetAside, purge::kUnknown});
+  if (context_.log.set_aside().MayHold(id())) places.push_back({kLogSetAside, purge::kUnknown});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())
       std::ranges::copy(other->Places(), std::back_inserter(places));
@@ -236,13 +230,7 @@ void Store::Persist(LogIndex through) {
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
   NEAP_CHECK(index <= persisted_);
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
-    recent_.OnCommitted({history_.at(next).epoch, next});
     if (!history_.at(next).is_edit) continue;
-    if (const std::optional<LogIndex> flushed = EditOf(history_.at(next)).flushed_index) {
-      const auto& archive = context_.directory.settings().archive;
-      const bool keeps = archive && !archive->state.off_since && !record_.archiving.state.off_since;
-      recent_.OnFlush(*flushed, keeps ? std::optional(context_.runtime.Now()) : std::nullopt);
-    }
     const Instant floor = ManifestFloor();
     const auto on_edit = [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
       Retire(holdings_.Release(dropped, floor));
@@ -271,7 +259,6 @@ void Store::WriteWhole() {
 void Store::Replace(History history) {
   const Instant floor = ManifestFloor();
   history_ = std::move(history);
-  recent_.OnReplaced();
   Retire(holdings_.NeedOnly(NeededFiles(), floor));
   persisted_ = history_.last().index;
   durable_ = 0;

@@ -15,7 +15,6 @@
 #include "replication/context.h"
 #include "replication/history.h"
 #include "replication/holdings.h"
-#include "replication/recent_log.h"
 
 namespace neap::replication {
 
@@ -36,7 +35,6 @@ class Store {
   [[nodiscard]] const catalog::Database& record() const { return record_; }
   [[nodiscard]] std::uint64_t stored_version() const { return stored_version_; }
   [[nodiscard]] const History& history() const { return history_; }
-  [[nodiscard]] RecentLog& recent() { return recent_; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Standing standing() const { return standing_; }
@@ -155,7 +153,6 @@ class Store {
   bool stripped_ = false;
   Standing standing_ = Standing::kUnsound;
   History history_;
-  RecentLog recent_{history_, context_.reclaimer};
   Holdings holdings_;
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;

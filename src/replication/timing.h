@@ -14,12 +14,14 @@ namespace neap::replication {
 // keeps this far behind the last, for each of those. So a near peer gets one at a time, and a
 // distant one a few in each round trip.
 inline constexpr Duration kBeatGap = 100us;
+// Clocks that stood still for less keep a key's life within its promised error.
+inline constexpr Duration kLeastStandstill = 10ms;
 // A desk's read that is not confirmed within this is run again on the loop.
 inline constexpr Duration kConfirmPatience = 300ms;
 
 // ---- Leases
 
-// Each heartbeat asks for a lease, which its sender trusts from sending it. The follower that
+// Each heartbeat asks for a lease, which its sender trusts from sending it. The backup that
 // answers lets nobody else lead for AtMost(lease) from receiving it, which allows for clocks that
 // run at different rates. These are the longest, which a host that has restarted must assume.
 inline constexpr Duration kLease = 800ms;
@@ -48,8 +50,6 @@ static_assert(AtLeast(AtMost(kShortLease)) >= kShortLease && AtLeast(kGrant) >= 
 // not blame its peers.
 inline constexpr Duration kTick = 100ms;
 inline constexpr int kTicksPerPing = 3;
-// By then every peer has been asked for its clock again.
-inline constexpr Duration kPeersHeard = (kTicksPerPing + 2) * kTick;
 inline constexpr int kSilentTicks = 10;
 inline constexpr Duration kSilence = kSilentTicks * kTick;
 // A link that brings no newer reading of its peer's clock is dropped before a step is believed.
@@ -62,7 +62,7 @@ inline constexpr int kUnusedTicks = 50;
 inline constexpr Duration kLogStall = 3s;
 inline constexpr Duration kBulkStall = 10s;
 
-// How long an in-sync follower that can be heard may take to catch up before it is evicted.
+// How long an in-sync backup that can be heard may take to catch up before it is evicted.
 inline constexpr Duration kCatchUp = 5s;
 
 static_assert(kRenewal < kTick && 2 * kTick <= kShortLease && 2 * kTicksPerPing * kTick < kLease);
@@ -84,7 +84,7 @@ static_assert(kAlone > kSilence + kCatchUp);
 
 // ---- Membership
 
-// An evicted follower must keep up for this long, and twice as long each time that it fails again.
+// An evicted backup must keep up for this long, and twice as long each time that it fails again.
 inline constexpr Duration kFirstProbation = 250ms;
 inline constexpr Duration kLongestProbation = 30s;
 inline constexpr Duration kForgiveness = 1min;

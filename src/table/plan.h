@@ -3,18 +3,14 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "base/format.h"
 #include "base/ids.h"
-#include "base/slots.h"
 #include "table/entry.h"
 
 namespace neap::table {
 
 struct Plan {
-  static constexpr std::size_t kFieldsInV3 = 7;
-
   enum class Kind : std::uint8_t {
     // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
     // turns expired entries into tombstones.
@@ -30,15 +26,9 @@ struct Plan {
   static constexpr std::size_t kLeastPieceBytes = 16 * kKiB;
   static constexpr std::size_t kMostPieceBytes = 8 * kMiB;
 
-  // Whether a block of this size may be copied whole, with no look at its keys.
+  // Whether a block of this size is small enough to be copied whole.
   [[nodiscard]] bool MayCopy(std::uint64_t size_bytes) const {
-    if (slots) return false;
     return kind == Kind::kMerge || size_bytes <= slice_bytes / kLeastBlocksInSlice;
-  }
-
-  // Whether an input's blocks are to be cut smaller.
-  [[nodiscard]] bool Converts(bool has_small_blocks) const {
-    return format >= Format::kV4 && !has_small_blocks;
   }
 
   Kind kind = Kind::kMerge;
@@ -52,7 +42,6 @@ struct Plan {
   std::size_t piece_bytes = kMiB;
   // unless more than this would have to travel.
   std::size_t message_bytes = kMiB;
-  std::optional<SlotSet> slots;  // From format 4. A rewrite drops the keys of all others.
 };
 
 }  // namespace neap::table

@@ -42,9 +42,7 @@ Task<Result<>> Tab::AwaitMemory() {
   const std::size_t wanted = std::exchange(wanted_bytes_, 0);
   const std::size_t limit = share_->account->limit_bytes(Use::kWork);
   const std::size_t least = wanted + wanted / 8;
-  Result<> granted = co_await claim_.AwaitResize(std::max(least, std::min(2 * wanted, limit / 4)));
-  denied_memory_ = !granted;
-  co_return granted;
+  co_return co_await claim_.AwaitResize(std::max(least, std::min(2 * wanted, limit / 4)));
 }
 
 Claim Tab::Keep(std::size_t bytes) {

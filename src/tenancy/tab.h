@@ -13,15 +13,10 @@ class Tab final : public Meter {
  public:
   explicit Tab(std::shared_ptr<Share> share)
       : share_(std::move(share)), claim_(Use::kWork, share_->account), pace_(share_->line) {}
-  ~Tab() override {
-    if (partition_) share_->partitions_work_ns[*partition_] += pace_.spent();
-  }
 
   bool Take(std::size_t bytes) override;
   void Give(std::size_t bytes) override { used_bytes_ -= bytes; }
   [[nodiscard]] bool starved() const override { return wanted_bytes_ > 0; }
-  // By the last AwaitMemory.
-  [[nodiscard]] bool was_denied_memory() const { return denied_memory_; }
 
   void Spend(std::size_t cost) override;
   [[nodiscard]] std::size_t spent() const override { return pace_.spent() - spent_before_; }
@@ -37,7 +32,6 @@ class Tab final : public Meter {
   [[nodiscard]] bool backlogged() const override;
   Task<> AwaitCommits() override;
 
-  void set_partition(DbId id) { partition_ = id; }
   [[nodiscard]] Account& account() const { return *share_->account; }
   // What all its tries were estimated to cost. Unlike spent(), a busy machine does not raise it.
   [[nodiscard]] std::size_t estimate() const { return estimate_; }
@@ -48,10 +42,8 @@ class Tab final : public Meter {
   [[nodiscard]] std::size_t most_uncommitted_bytes() const;
 
   std::shared_ptr<Share> share_;
-  std::optional<DbId> partition_;
   Claim claim_;
   std::size_t used_bytes_ = 0;
-  bool denied_memory_ = false;
   std::size_t wanted_bytes_ = 0;  // When it was refused.
 
   Pace pace_;

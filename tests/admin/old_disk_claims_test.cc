@@ -1,4 +1,4 @@
-// What `purged_through` says of a follower that dies, and of one whose disk goes back in time.
+// What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
 #include <gmock/gmock.h>
 
 #include "tests/admin/rig.h"
@@ -243,7 +243,7 @@ TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) 
   }
 }
 
-TEST_P(OldDiskClaims, AFollowerThatOnlyDiesOrRestartsTakesNoClaimBack) {
+TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
   const Instant claimed = Claimed();
   rig.machine(2).LosePower();
   world.RunFor(15s);

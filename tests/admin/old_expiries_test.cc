@@ -4,9 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/backup_folder.h"
-#include "admin/settings.h"
 #include "admin/upgrade.h"
-#include "catalog/backups.h"
 #include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
@@ -134,67 +132,12 @@ TEST_F(OldExpiries, ARestoreAsksAboutABackupOfFormat3ThatMayHaveSome) {
   EXPECT_TRUE(APushRenews("jobs"));
 }
 
-// Or its record could be made just after `upgrade --finish` had looked for the last time.
-TEST_F(OldExpiries, OneThatMayHaveSomeIsRestoredOnlyOnceTheUpgradeIsFinished) {
+TEST_F(OldExpiries, OneThatIsRestoredBeforeTheUpgradeIsFinishedIsAskedAboutThen) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   BackupFolder folder(rig.desk().disk());
   rig.Must(folder.SetOwner(DbId{7}));  // It is another cluster's.
-  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("neap upgrade --finish"));
-  Finish(Say(ExpiryOwner::kTenant));
-  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("--old-expiries back/default=family"));
-}
-
-TEST_F(OldExpiries, FinishingAsksAboutOneThatVersion03RestoredFromAnotherCluster) {
-  rig.Must(catalog::NoteBackup(rig.admin().catalog().consensus(),
-                               {rig.Record().settings.identity.phase_seed, "acme",
-                                std::string(catalog::kUnknownPlaces), world.WallTime()}));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("acme/default"));
-}
-
-TEST_F(OldExpiries, ARestoreByVersion03ThatTheUpgradeMissedMustBeRunAgain) {
-  MarkUpgraded();
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  BackupFolder folder(rig.desk().disk());
-  const archive::Index index = rig.Must(folder.ReadIndex()).value().first();
-  Finish(Say(ExpiryOwner::kFamily));
-  const catalog::Database draft{.name = "back",
-                                .settings = index.settings,
-                                .passwords = rig.Record().passwords,
-                                .origin = catalog::Origin{}};
-  const DbId id = rig.Must(BeginCopy(rig.admin(), draft, Fingerprint(index))).record.id;
-  world.RunFor(1s);
-  EXPECT_THAT(Refusal(rig.admin().Call("host-0", host::Import{id, index.image})),
-              HasSubstr("Run the restore again"));
-  rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily)));
-  rig.Use("back");
-  EXPECT_TRUE(APushRenews("jobs"));
-}
-
-TEST_F(OldExpiries, AFamilyWhoseTtlWasRemovedIsAskedAboutToo) {
-  MarkUpgraded();
-  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("acme/default"));
-  Finish(Say(ExpiryOwner::kFamily));
-  EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
-  EXPECT_EQ(Do({"TTL", "jobs"}), "-1");
-  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
-}
-
-// Its record was drafted before the answers were stored, and made after the last look for such.
-TEST_F(OldExpiries, ACopyThatWasBegunDuringTheUpgradeTakesItsSourcesAnswer) {
-  MarkUpgraded();
-  const catalog::Database source = rig.Record();
-  Finish(Say(ExpiryOwner::kFamily));
-  rig.Must(BeginCopy(rig.admin(),
-                     {.name = "copy",
-                      .settings = source.settings,
-                      .passwords = source.passwords,
-                      .origin = catalog::Origin{source.id}},
-                     static_cast<std::uint64_t>(source.id)));
-  world.RunFor(10s);
-  rig.Use("copy");
-  EXPECT_TRUE(APushRenews("jobs"));
+  rig.Must(RestoreAsBack());
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("back/default"));
 }
 
 TEST_F(OldExpiries, ALaterBackupHasTheAnswer) {

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "host/copies/images.h"
+#include "host/images.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {

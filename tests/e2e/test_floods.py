@@ -94,19 +94,6 @@ def test_the_floods_that_once_stopped_a_host(bench):
 
 
 @pytest.mark.release_only
-def test_forwarded_floods_on_large_values_that_are_not_cached(bench):
-    """16.175: each member of a round began a read, and left it behind on nobody's account."""
-    stock(bench.cluster, "greedy")
-    bench.cluster.run("db", "purge", "greedy", "--wait")
-    client = log_in(bench.cluster, "greedy")
-    for command in 3 * [["GET", "large:1"], ["RANGE", "large:1", "large:2"]]:
-        for other in 2 * [0, 2, 3, 4, 5]:
-            wait_until(lambda: client("STRLEN", f"large:{other}") == (":", 15 * MIB))
-        flood = Flood(command[0], encode(*command), 2000, reads=True, repeats=False)
-        bench.withstand(flood, "host-1", SECONDS)
-
-
-@pytest.mark.release_only
 def test_floods_on_large_collections_and_of_scripts(bench):
     members = [b"%d" % n + NOISE[:100] for n in range(50_000)]
     client = log_in(bench.cluster, "greedy")

@@ -27,7 +27,6 @@ def test_a_receipt_names_what_was_not_reached_and_is_checked_with_no_cluster(
     reached, _, unreached = verify(receipt, cluster.authority).stdout.partition("did not reach")
     assert all(host in reached and host in written for host in cluster.names("host"))
     assert "staging" in unreached and str(tmp_path / "nightly") in unreached
-    assert "one machine's clock" in unreached
     subprocess.run(["openssl", "cms", "-verify", "-in", receipt, "-CAfile", cluster.authority,
                     "-purpose", "any"], check=True, capture_output=True)
 

@@ -1,6 +1,5 @@
 """What an operator does when the cluster cannot safely go on alone."""
 
-import collections
 import shutil
 import signal
 from pathlib import Path
@@ -18,20 +17,6 @@ def lose_catalog(cluster):
     shutil.rmtree(etcd["dir"])
 
 
-def even_out_primaries(cluster):
-    """Leaves no step for a round of balancing to take, and no database pinned."""
-    while True:
-        placed = {one["name"]: one["replicas"] for one in cluster.json("db", "list")}
-        led = collections.Counter(hosts[0] for hosts in placed.values())
-        steps = [(name, host) for name, hosts in placed.items() for host in hosts
-                 if led[hosts[0]] > led[host] + 1]
-        if not steps:
-            return
-        name, host = steps[0]
-        cluster.run("db", "move", name, "--to", host)
-        cluster.run("db", "set", name, "--unpin")
-
-
 def test_the_fleet_can_be_seen_with_etcd_down(cluster):
     cluster.create("acme")
     cluster.kill(*cluster.names("etcd"))
@@ -47,7 +32,6 @@ def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
     cluster.run("db", "create", *(f"db-{i}" for i in range(20)))
     client = cluster.create("acme")
     data = fill(client, 100)
-    even_out_primaries(cluster)
     before = [(one["name"], one["replicas"]) for one in cluster.json("db", "list")]
     with live_writes(client):
         lose_catalog(cluster)
@@ -61,9 +45,9 @@ def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
     assert cluster.json("cluster", "show")["interval_s"] == 3 * 3600
 
     cluster.create("newcomer")
-    primary, follower, _ = cluster.json("db", "show", "acme")["replicas"]
+    primary, backup, _ = cluster.json("db", "show", "acme")["replicas"]
     cluster.kill(primary)
-    assert holds(cluster.redis("acme", follower), data)
+    assert holds(cluster.redis("acme", backup), data)
 
 
 def test_after_a_power_loss_that_took_the_catalog_everyone_is_told_the_truth(cluster):
@@ -199,23 +183,6 @@ def test_the_last_copy_leads_only_when_an_operator_accepts_loss(cluster):
 
     assert cluster.json("db", "accept-loss", "acme", "--yes")["primary"] == "host-0"
     assert holds(cluster.redis("acme"), data)
-
-
-def test_a_last_copy_that_missed_a_split_gives_every_partition_its_keys(cluster):
-    data = fill(cluster.create("acme"), 100)
-    cluster.kill("host-2")
-    cluster.run("db", "set", "acme", "--partitions", 3, "--yes")
-    cluster.down()
-    for host in ("host-0", "host-1"):
-        shutil.rmtree(cluster.node(host)["dir"])
-    cluster.up()
-    wait_until(lambda: "neap db accept-loss acme" in cluster.run("status").stdout)
-    assert "older copy" in refusal("db", "accept-loss", "acme", "--cluster", cluster.file)
-
-    cluster.run("db", "accept-loss", "acme", "--yes")
-    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
-    client = cluster.redis("acme")
-    assert {key: client.get(key) for key in data} == data
 
 
 def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):

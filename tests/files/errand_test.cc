@@ -64,7 +64,7 @@ class ErrandTest : public testing::Test {
   sim::Machine& machine_ = world_.AddMachine("host");
   sim::Disk& disk_ = machine_.disk();
   Errands* errands_ = &machine_.Start<Errands>(machine_.runtime(), disk_, kSmallPieceBytes);
-  const double easy_s_ = ToSeconds(errands_->pace().BaseTime(Work::kWrite, kMiB));
+  const double easy_s_ = ToSeconds(errands_->pace().EasyTime(Work::kWrite, kMiB));
   Scope tenants_;
   Scope removals_;
 };
@@ -171,17 +171,6 @@ TEST_F(ErrandTest, AJobWaitsAWhileForAnothersRoom) {
   EXPECT_TRUE(world_.Run(Begin({}, 20 * kMiB)->Reserve()));
 }
 
-TEST_F(ErrandTest, TenantsAreStoppedBeforeJobsHaveWrittenWhatTheyReserved) {
-  disk_.conditions().capacity_bytes = 32 * kMiB;
-  errands_->space().Watch({.unflushed_bytes = [] { return kMiB; }}, [] {});
-  for (const auto& [mib, low] : {std::pair(28, false), {30, true}, {20, false}}) {
-    const ErrandRef job = Begin(1h, mib * kMiB);
-    ASSERT_TRUE(world_.Run(job->Reserve()));
-    world_.RunFor(2s);
-    EXPECT_EQ(errands_->space().low(), low) << mib;
-  }
-}
-
 TEST_F(ErrandTest, AJobThatMayNotFitIsTriedOnlyNowAndThen) {
   disk_.conditions().capacity_bytes = 32 * kMiB;
   EXPECT_TRUE(world_.Run(Begin({}, 40 * kMiB)->Reserve()));
@@ -194,7 +183,7 @@ TEST_F(ErrandTest, AFileIsCutDownInTurnsOnlyWhileTenantsAreActive) {
   for (const char* path : {"files/a", "files/b", "files/c"}) Put(path, kMiB);
   EXPECT_LT(SecondsToRemove("files/a", 1h), 0.01);
   StartTenants();
-  const double easy_s = ToSeconds(errands_->pace().BaseTime(Work::kFree, kMiB));
+  const double easy_s = ToSeconds(errands_->pace().EasyTime(Work::kFree, kMiB));
   EXPECT_NEAR(SecondsToRemove("files/b", 1h), easy_s, easy_s / 10);
   EXPECT_NEAR(SecondsToRemove("files/c", 300ms), 0.29, 0.02);
   EXPECT_EQ(disk_.UsedBytes(), 0);

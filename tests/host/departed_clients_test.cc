@@ -49,22 +49,6 @@ TEST_F(DepartedClients, AThawedHostRunsNoneOfTheirWrites) {
   }
 }
 
-TEST_F(DepartedClients, NorDoesOneWhoseClocksStoodStill) {
-  for (const bool wall_too : {false, true}) {
-    for (const std::size_t frozen : {0, 3}) {
-      sim::Runtime& runtime = cluster_.machine(frozen).runtime();
-      Abandon(frozen, {{"DEL", "lock"}}, [&] { runtime.PauseWithClocks(wall_too); });
-      world_.RunFor(3s);
-      ASSERT_EQ(cluster_.Do(1, {"SET", "lock", "new"}), "OK");
-      runtime.Resume();
-      world_.RunFor(5s);
-      runtime.SetClockError(0s);
-      world_.RunFor(5s);
-      EXPECT_EQ(cluster_.Do(1, {"GET", "lock"}), "new") << frozen << wall_too;
-    }
-  }
-}
-
 // Its end is queued behind the rest of its pipeline, and so can't be seen.
 TEST_F(DepartedClients, AWriteThatOutlastsAStalledLinkIsNotSentAgainForOneThatMayHaveGone) {
   {
@@ -92,15 +76,15 @@ TEST_F(DepartedClients, AHostThatWasCutOffDoesNotSendTheirWritesOn) {
   EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "new");
 }
 
-TEST_F(DepartedClients, APrimaryThatLackedItsFollowersPopsNothingForThem) {
+TEST_F(DepartedClients, APrimaryThatLackedItsBackupsPopsNothingForThem) {
   ASSERT_EQ(cluster_.Do(0, {"RPUSH", "jobs", "1", "2"}), "2");
   world_.consensus().SetDown(true);
   for (const std::size_t host : {0, 3}) {
     Abandon(host, {{"LPOP", "jobs"}}, [&] {
-      for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Pause();
+      for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Pause();
       world_.RunFor(5s);
     });
-    for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Resume();
+    for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Resume();
     world_.RunFor(5s);
     EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "2") << host;
   }

@@ -142,7 +142,7 @@ TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   EXPECT_TRUE(Settled(Beta()));
 }
 
-TEST_F(Folders, AFollowerWhoseFolderFailsIsEvictedAtOnce) {
+TEST_F(Folders, ABackupWhoseFolderFailsIsEvictedAtOnce) {
   ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
     std::swap(record.wanted[0], record.wanted[1]);
     return {};
@@ -162,7 +162,7 @@ TEST_F(Folders, OneThatSticksHoldsUpNoOtherAndComesBackByItself) {
   EXPECT_TRUE(Settled(Beta()));
 }
 
-TEST_F(Folders, AFollowersThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
+TEST_F(Folders, ABackupsThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
   ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
     std::swap(record.wanted[0], record.wanted[1]);
     return {};
@@ -386,23 +386,6 @@ TEST_F(Folders, OneThatIsStuckAtTheStartShouldNotHoldUpTheOther) {
   world.RunFor(5s);
   const bool serves = cluster.replicas(0).listed();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "bug 10.22", "bug 10.22");
-}
-
-// No replica is made anew in its own host's other folder, or on a host that is being drained.
-TEST_F(Folders, OneThatFailsShouldNotStopTwoReplicasWhileTheOnlyOtherHostDrains) {
-  cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-0"}; });
-  ASSERT_TRUE(cluster.Settle());
-  ASSERT_TRUE(world.Run(catalog.SetDraining("host-2", true)));
-  world.RunFor(10s);
-  disk(0).RemoveAll("");
-  world.RunFor(1min);
-  const std::string reply = cluster.Do(1, {"SET", "k", "v"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "OK") << "bug 11.14", "waiting for host-0");
-
-  ASSERT_TRUE(world.Run(catalog.SetDraining("host-2", false)));
-  world.RunFor(20s);
-  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
-  cluster.ExpectFilled(1, kKeys, "acme");
 }
 
 TEST_F(Folders, ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll) {

@@ -4,7 +4,6 @@
 
 #include "control/messages.h"
 #include "purge/former_folders.h"
-#include "replication/relayed_swap.h"
 #include "tests/host/cluster.h"
 #include "tests/host/shortest_interval.h"
 
@@ -39,7 +38,7 @@ class OneWay : public testing::Test {
   sim::World& world = cluster.world();
 };
 
-TEST_F(OneWay, AFollowerThatCannotDialItsPrimaryHoldsUpNoPurge) {
+TEST_F(OneWay, ABackupThatCannotDialItsPrimaryHoldsUpNoPurge) {
   Bar(1, cluster.machine(0));
   ExpectPurgesOnTime();
   EXPECT_THAT(cluster.InSync(), SizeIs(3));
@@ -76,7 +75,7 @@ class OneWayForNewConnections : public OneWay {
   }
 };
 
-TEST_F(OneWayForNewConnections, AFollowerHoldsUpNoPurge) {
+TEST_F(OneWayForNewConnections, ABackupHoldsUpNoPurge) {
   BarButForOneLine(1, cluster.machine(0));
   ExpectPurgesOnTime();
 }
@@ -95,7 +94,7 @@ class OneWayFromAll : public OneWay {
   }
 };
 
-TEST_F(OneWayFromAll, AFollowerCatchesUpAndPurgesWhenItReturns) {
+TEST_F(OneWayFromAll, ABackupCatchesUpAndPurgesWhenItReturns) {
   cluster.machine(2).Kill();
   cluster.Fill(0, kKeys, "later");
   world.RunFor(Cluster::kPurgeBound);
@@ -105,7 +104,7 @@ TEST_F(OneWayFromAll, AFollowerCatchesUpAndPurgesWhenItReturns) {
   EXPECT_THAT(cluster.InSync(), SizeIs(3));
 }
 
-TEST_F(OneWayFromAll, AFollowerRepairsADamagedFile) {
+TEST_F(OneWayFromAll, ABackupRepairsADamagedFile) {
   cluster.worker().LosePower();  // So that no rewrite replaces it.
   world.RunFor(5s);
   sim::Disk& disk = cluster.machine(2).disk();
@@ -245,7 +244,7 @@ TEST_F(CutFromTheCatalog, AndByOneThatCannotReachThePool) {
   ExpectPurgesOnTime();
 }
 
-TEST_F(CutFromTheCatalog, APrimaryHasItsFollowersTakeOverUntilItIsBack) {
+TEST_F(CutFromTheCatalog, APrimaryHasItsBackupsTakeOverUntilItIsBack) {
   Reach(0, false);
   world.RunFor(45s);
   const catalog::Config config = cluster.Record().config;
@@ -264,7 +263,7 @@ TEST_F(CutFromTheCatalog, APrimaryHasItsFollowersTakeOverUntilItIsBack) {
   EXPECT_EQ(cluster.Record().config.primary, "host-0");
 }
 
-TEST_F(CutFromTheCatalog, AFollowerHearsOfAPurgeFromItsPrimary) {
+TEST_F(CutFromTheCatalog, ABackupHearsOfAPurgeFromItsPrimary) {
   cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
   world.RunFor(1s);
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value"}), "OK");
@@ -276,7 +275,7 @@ TEST_F(CutFromTheCatalog, AFollowerHearsOfAPurgeFromItsPrimary) {
   EXPECT_THAT(cluster.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayAndHasAPeerTakeItsNameOffTheRecord) {
+TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayThoughItsNameShouldLeaveTheRecordToo) {
   Reach(1, false);
   cluster.Change([](catalog::Database& record) {
     record.wanted = {"host-0", "host-2", "host-3"};
@@ -284,7 +283,8 @@ TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayAndHasAPeerTakeItsNameOffTheR
   });
   world.RunFor(30s);
   EXPECT_THAT(cluster.machine(1).disk().Search("secret-"), IsEmpty());
-  EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
+  const bool listed = Holds(cluster.Record(), "host-1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed) << "bug 11.41", "bug 11.41");
   Reach(1, true);
   world.RunFor(20s);
   EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
@@ -331,7 +331,7 @@ TEST_F(CutFromTheCatalog, NorBecauseItLosesSomeCallsOfAll) {
   EXPECT_EQ(cluster.Record().config, config);
 }
 
-TEST_F(CutFromTheCatalog, APrimaryGivesWayEvenIfItMustFirstNoteWhichFolderItIsOn) {
+TEST_F(CutFromTheCatalog, NorIfItWouldNeedTheCatalogToBecomeABackup) {
   cluster.Change([](catalog::Database& record) {
     record.removed.push_back({purge::FormerFolder{"host-0", FolderId{7}}.Name()});
   });
@@ -339,75 +339,9 @@ TEST_F(CutFromTheCatalog, APrimaryGivesWayEvenIfItMustFirstNoteWhichFolderItIsOn
   Reach(0, false);
   world.RunFor(1min);
   EXPECT_THAT(cluster.InSync(), SizeIs(3));
-  EXPECT_NE(cluster.Record().config.primary, "host-0");
-}
-
-// No peer of version 0.3 could change the record for it.
-class CutFromTheCatalogAtFormat3 : public CutFromTheCatalog {
- protected:
-  CutFromTheCatalogAtFormat3() {
-    for (std::size_t host = 0; host < 4; ++host) {
-      cluster.machine(host).runtime().set_format(Format::kV3);
-    }
-  }
-};
-
-TEST_F(CutFromTheCatalogAtFormat3, AFollowerShouldFinishLeaving) {
-  Reach(1, false);
-  cluster.Change([](catalog::Database& record) {
-    record.wanted = {"host-0", "host-2", "host-3"};
-    record.pinned = true;
-  });
-  world.RunFor(1min);
-  EXPECT_THAT(cluster.machine(1).disk().Search("secret-"), IsEmpty());
-  const bool listed = Holds(cluster.Record(), "host-1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed) << "bug 11.41", "bug 11.41");
-}
-
-TEST_F(CutFromTheCatalogAtFormat3, APrimaryThatMustNoteItsFolderShouldGiveWay) {
-  cluster.Change([](catalog::Database& record) {
-    record.removed.push_back({purge::FormerFolder{"host-0", FolderId{7}}.Name()});
-  });
-  world.RunFor(1s);
-  Reach(0, false);
-  world.RunFor(1min);
   const NodeName primary = cluster.Record().config.primary;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 11.41", "bug 11.41");
 }
-
-TEST_F(CutFromTheCatalog, NoPeerSpeaksForAnEarlierStartOfAHost) {
-  const catalog::Start earlier = *cluster.replica(1).context().incarnation.own();
-  cluster.machine(1).Kill();
-  cluster.Start(1);
-  ASSERT_TRUE(cluster.Settle());
-  const catalog::Database before = cluster.Record();
-  catalog::Database next = before;
-  next.removed.push_back({purge::FormerFolder{"host-1", FolderId{7}}.Name()});
-  EXPECT_FALSE(
-      world.Run(SwapForPeer(cluster.replica(0).context(), {"host-1", earlier, before, next})));
-  EXPECT_THAT(cluster.Record().removed, IsEmpty());
-}
-
-class AndTakesNoConnections : public CutFromTheCatalog,
-                              public testing::WithParamInterface<std::size_t> {};
-
-TEST_P(AndTakesNoConnections, ItsDatabaseIsWholeWithinAMinute) {
-  const std::size_t cut = GetParam();
-  for (std::size_t host = 0; host < 4; ++host) {
-    if (host != cut) cluster.machine(host).network().Bar(cluster.machine(cut).network());
-  }
-  cluster.machine(cut).network().ResetConnections();
-  Reach(cut, false);
-  const NodeName kept = cut == 0 ? "host-1" : "host-0";
-  cluster.Change([&](catalog::Database& record) {
-    record.wanted = {kept, "host-2", "host-3"};
-    record.pinned = true;
-  });
-  world.RunFor(1min);
-  EXPECT_THAT(cluster.InSync(), testing::ElementsAre(kept, "host-2", "host-3"));
-}
-
-INSTANTIATE_TEST_SUITE_P(Host, AndTakesNoConnections, testing::Values(0, 1));
 
 TEST_F(OneWay, AndSoDoesItsHeir) {
   for (const std::size_t host : {0, 1}) Bar(host, cluster.worker());

@@ -382,54 +382,6 @@ TEST_F(ExpiredPush, ItServesAWaiterWhosePlaceHasLapsed) {
   EXPECT_EQ(waiter.Receive(), "[[k [[1-1 [f v]]]]]");
 }
 
-TEST_F(ExpiredPush, IfAFlushHasDroppedItTooTheWaiterIsToldSo) {
-  const std::vector waiters{&Block({"BLPOP", "k", "1.5"}), &Block({"BLPOP", "k", "0.5"})};
-  Tenant& bystander = Block({"BLPOP", "other", "1.5"});
-  Push({"RPUSH", "k", "a", "b"});
-  world_.RunFor(800ms);
-  Flush();
-  Resume();
-  for (Tenant* waiter : waiters) EXPECT_THAT(waiter->Receive(), HasSubstr("may have been pushed"));
-  EXPECT_EQ(bystander.Receive(), "(nil)");
-}
-
-TEST_F(ExpiredPush, AndSoItIsAfterAFailover) {
-  Tenant& waiter = Block({"BLPOP", "k", "8"});
-  Tenant& bystander = Block({"BLPOP", "other", "8"});
-  Tenant& later = Connect(1);
-  cluster_.machine(0).network().Cut(cluster_.machine(3).network());
-  Push({"RPUSH", "k", "a"});
-  later.Send({"BLPOP", "k", "8"});
-  Flush();
-  world_.RunFor(800ms);  // The later one gives way first.
-  cluster_.machine(0).Kill();
-  world_.RunFor(3s);
-  Resume();
-  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
-  EXPECT_EQ(bystander.Receive(), "(nil)");
-  EXPECT_EQ(later.Receive(), "(nil)");
-}
-
-TEST_F(ExpiredPush, OrIfItsHostWasAwayForAllOfALongerLife) {
-  Tenant& waiter = Block({"BLPOP", "k", "135"});
-  cluster_.machine(3).runtime().Pause();
-  Pipeline({{"MULTI"}, {"RPUSH", "k", "a"}, {"EXPIRE", "k", "90"}, {"EXEC"}});
-  world_.RunFor(90s + 2 * Cluster::kInterval);
-  Resume();
-  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
-}
-
-TEST_F(ExpiredPush, EvenIfThatHostsClocksStoodStill) {
-  Tenant& waiter = Block({"BLPOP", "k", "30"});
-  cluster_.machine(3).runtime().PauseWithClocks(/*wall_too=*/true);
-  world_.RunFor(15s);  // The primary has hung up by then, and so sends no word of the push.
-  Pipeline({{"MULTI"}, {"RPUSH", "k", "a"}, {"EXPIRE", "k", "90"}, {"EXEC"}});
-  world_.RunFor(90s + 2 * Cluster::kInterval);
-  Resume();
-  world_.RunFor(30s);
-  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
-}
-
 TEST_F(ExpiredPush, OneThatCannotBeServedGetsAnError) {
   Command many{"RPUSH", "k"};
   many.resize(1000, std::string(100, 'v'));

@@ -37,10 +37,8 @@ TEST_P(Samples, HoldWhatTheirServerSaidHoweverTheyAreCut) {
 }
 
 TEST_P(Samples, AreTheSameOnceWrittenAgain) {
-  for (const auto version : {Writer::Version::kRedis74, Writer::Version::kValkey9}) {
-    const std::string written = Must(Snapshot::Of(bytes)).Written(version);
-    EXPECT_EQ(Must(Snapshot::Of(written)).Lines(), held);
-  }
+  const std::string written = Must(Snapshot::Of(bytes)).Written(Writer::Fields::kMayExpire);
+  EXPECT_EQ(Must(Snapshot::Of(written)).Lines(), held);
 }
 
 TEST_P(Samples, AreRefusedIfCutShortOrDamaged) {
@@ -88,7 +86,7 @@ TEST(Rdb, ARealServerLoadsWhatIsWritten) {
   const std::string program = os::FindProgram("redis-server").value();
   const os::TemporaryFolder folder = Must(os::TemporaryFolder::Create("neap-rdb"));
   const Snapshot original = Must(Snapshot::Of(Sample("redis-7.0.rdb")));
-  const std::string written = original.Written(Writer::Version::kCommon);
+  const std::string written = original.Written(Writer::Fields::kLasting);
   Must(os::WritePrivateFile(folder.path() / "dump.rdb", written));
 
   // It checks every collection as it loads it, and saves them as it stops.

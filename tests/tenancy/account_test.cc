@@ -66,12 +66,6 @@ TEST_F(Accounts, LargeClaimsWaitInOrderAndSmallOnesPassThem) {
   EXPECT_TRUE(world_.Run(granted.Get()));
 }
 
-TEST_F(Accounts, ATransactionThatCouldNeverFitIsNotToldToTryAgain) {
-  Tab tab(shares_.Of("acme"));
-  EXPECT_FALSE(tab.Take(300 * kMiB));
-  EXPECT_EQ(world_.Run(tab.AwaitMemory()).error().kind, ErrorKind::kInvalid);
-}
-
 TEST_F(Accounts, ATransactionThatStarvesHoldsNothingWhileItWaitsForMore) {
   Claim others = Take("acme", Use::kWork, 250 * kMiB);
   Tab tab(shares_.Of("acme"));

@@ -40,14 +40,6 @@ class TakingTurns : public ::testing::Test {
   Scope scope_;
 };
 
-TEST_F(TakingTurns, ATenantInThePlaceOfOneThatHasGoneIsAnother) {
-  std::optional<Turns::Line> line;
-  EXPECT_TRUE(line.emplace(turns_).Admit());
-  EXPECT_FALSE(turns_.shared());
-  EXPECT_TRUE(line.emplace(turns_).Admit());
-  EXPECT_TRUE(turns_.shared());
-}
-
 TEST_F(TakingTurns, SlicesAreShortOnlyWhileAnotherTenantIsActive) {
   Turns::Line guests(turns_, Turns::Line::Of::kGuests);
   EXPECT_TRUE(guests.Admit());
@@ -82,41 +74,6 @@ TEST_F(TakingTurns, AGreedyTenantRestsOnlyWhileANeighbourIsWriting) {
   EXPECT_EQ(time_flood(), beside_idle);
   writing.emplace(quiet_);
   EXPECT_GT(time_flood(), beside_idle);  // But it ends, though the write does not.
-}
-
-TEST_F(TakingTurns, ASliceGrowsWithTheNeighboursWorkUpToALimit) {
-  const auto work = [&](int turns) {
-    for (int i = 0; i < turns; ++i) {
-      quiet_.ChargeNow(10 * kOperationCost);
-      world_.RunFor(1ms);
-    }
-  };
-  EXPECT_TRUE(greedy_.Admit());
-  work(10);
-  EXPECT_EQ(Slice(), Turns::kSharedSlice + (800 * kOperationCost));
-  world_.RunFor(1ms);
-  EXPECT_EQ(Slice(), Turns::kSharedSlice);
-  work(500);
-  EXPECT_EQ(Slice(), Turns::kSharedSlice + Turns::kMostSlack);
-}
-
-TEST_F(TakingTurns, AFloodGainsNothingFromAQuietNeighbour) {
-  EXPECT_TRUE(quiet_.Admit());
-  for (int i = 0; i < 100; ++i) {
-    ASSERT_EQ(Slice(), Turns::kSharedSlice);
-    quiet_.ChargeNow(10 * kOperationCost);
-    world_.RunFor(1ms);
-  }
-}
-
-TEST_F(TakingTurns, OneFloodDoesNotLengthenAnothersSlices) {
-  EXPECT_TRUE(greedy_.Admit());
-  quiet_.ChargeNow(Turns::kSharedSlice);
-  for (int i = 0; i < 100; ++i) {
-    world_.RunFor(1ms);
-    while (quiet_.Admit()) quiet_.Charge(kOperationCost);
-    ASSERT_EQ(Slice(), Turns::kSharedSlice);
-  }
 }
 
 TEST_F(TakingTurns, WorkThatWasSuspendedIsAdmittedAgain) {

@@ -44,14 +44,13 @@ Result<> ApplyFlag(const OldExpiriesFlag& given, std::vector<ExpiryQuestion>& qu
   for (const auto& [scope, owner] : given) {
     if (known.contains(scope)) continue;
     return Fail(ErrorKind::kInvalid,
-                "{} names '{}', which is no database or DB/FAMILY that may have old expiries",
+                "{} names '{}', which is no database or DB/FAMILY with a TTL and old expiries",
                 kFlag, scope);
   }
   return {};
 }
 
 std::string DescribeTtl(const engine::Retention& retention) {
-  if (!retention.has_ttl()) return "no TTL now, but may have had one";
   return retention.default_ttl > 0s ? "a default TTL of " + FormatDuration(retention.default_ttl)
                                     : "a longest TTL of " + FormatDuration(retention.max_ttl);
 }
@@ -93,7 +92,7 @@ void AddOldExpiriesFlag(CLI::App& command, OldExpiriesFlag& given) {
   };
   command
       .add_option_function<std::vector<std::string>>(
-          kFlag, store, "Whose the expiries from version 0.2 are, in families that have had a TTL")
+          kFlag, store, "Whose the expiries from version 0.2 are, in families with a TTL")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("[DB[/FAMILY]=]family|tenant");

@@ -2,11 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
-
-#include <array>
-#include <climits>
-#include <filesystem>
 
 #include "admin/sight.h"
 #include "admin/storing.h"
@@ -144,29 +139,6 @@ std::string PurgedText(const admin::DatabaseView& view) {
   return "unknown; at least " + time;
 }
 
-std::string PurgedText(const admin::WholeView& whole) {
-  const Instant through = whole.PurgedThrough();
-  std::string time = TimeText(through, whole.front().asked);
-  const auto in_doubt = [](const admin::DatabaseView* view) { return view->Account().InDoubt(); };
-  if (std::ranges::none_of(whole.partitions, in_doubt) || through == purge::kUnknown) return time;
-  return "unknown; at least " + time;
-}
-
-void AddOnce(std::vector<std::string>& words, std::string word) {
-  if (std::ranges::count(words, word) == 0) words.push_back(std::move(word));
-}
-
-static Json ArchivedJson(const purge::Archived& archived) {
-  const bool known = archived.bound.through != purge::kUnknown;
-  return {
-      {"database", archived.database},
-      {"place", archived.url},
-      {"purged_through", archived.through != purge::kUnknown ? TimeJson(archived.through) : Json()},
-      {"until", known ? TimeJson(archived.until) : Json()},
-      {"late_by_s", known ? Json(ToSeconds(archived.late_by)) : Json()},
-      {"trouble", archived.trouble}};
-}
-
 Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
   Json backups = Json::array();
   for (const catalog::Backup& backup : elsewhere.backups) {
@@ -181,22 +153,11 @@ Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
   for (const purge::Unread& folders_of_host : elsewhere.unread) {
     unread.push_back({{"host", folders_of_host.host}, {"why", folders_of_host.Clause()}});
   }
-  Json archived = Json::array();
-  std::ranges::transform(elsewhere.archived, std::back_inserter(archived), ArchivedJson);
-  return {
-      {"archived", std::move(archived)},      {"destroyed_backups", elsewhere.destroyed_backups},
-      {"unread", std::move(unread)},          {"more_unread", elsewhere.more_unread},
-      {"copies", elsewhere.copies},           {"backups", std::move(backups)},
-      {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
-      {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
-      {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};
-}
-
-std::string PlaceOf(const std::string& path) {
-  std::array<char, HOST_NAME_MAX + 1> machine{};
-  gethostname(machine.data(), machine.size() - 1);
-  return fmt::format("{:?} on {}", std::filesystem::weakly_canonical(path).native(),
-                     machine.data());
+  return {{"unread", std::move(unread)},          {"more_unread", elsewhere.more_unread},
+          {"copies", elsewhere.copies},           {"backups", std::move(backups)},
+          {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
+          {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
+          {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};
 }
 
 std::string Join(const std::vector<std::string>& words) {

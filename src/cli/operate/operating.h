@@ -9,7 +9,6 @@
 #include "admin/database_view.h"
 #include "admin/settings.h"
 #include "admin/survey.h"
-#include "admin/whole_view.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "purge/elsewhere.h"
@@ -61,7 +60,6 @@ Declared<Options> AddOperation(CLI::App& parent, const std::string& name,
 // For an operation whose result is the database: `db show`'s JSON, or one sentence.
 Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record, std::string sentence);
 [[nodiscard]] Json DatabaseJson(const admin::DatabaseView& view);
-[[nodiscard]] Json DatabaseJson(const admin::WholeView& whole);
 
 // For a list of all databases. Says on stderr if some may be missing from it, and fails if all are.
 Result<> WarnIfPartial(const admin::Survey& survey);
@@ -78,14 +76,7 @@ Task<Result<catalog::ClusterSettings>> ChangeSettings(
 [[nodiscard]] std::string TimeText(std::optional<Instant> time, Instant now);
 // The same for how far a database is purged, which may be unknown.
 [[nodiscard]] std::string PurgedText(const admin::DatabaseView& view);
-[[nodiscard]] std::string PurgedText(const admin::WholeView& whole);
 [[nodiscard]] Json ElsewhereJson(const purge::Elsewhere& elsewhere);
-// Of the name that an export has until it is whole.
-inline constexpr const char* kDraftEnding = ".neap-part";
-// A path on this machine, as purges name it.
-[[nodiscard]] std::string PlaceOf(const std::string& path);
 [[nodiscard]] std::string Join(const std::vector<std::string>& words);
-// Unless it is there already.
-void AddOnce(std::vector<std::string>& words, std::string word);
 
 }  // namespace neap::cli

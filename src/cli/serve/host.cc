@@ -6,10 +6,9 @@
 
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
-#include "cli/stores.h"
-#include "host/custody/absent_disk.h"
-#include "host/custody/vacancy.h"
-#include "host/reports/figures.h"
+#include "host/absent_disk.h"
+#include "host/figures.h"
+#include "host/vacancy.h"
 #include "os/credentials.h"
 #include "os/disk.h"
 #include "os/files.h"
@@ -25,8 +24,6 @@ constexpr Duration kProbePause = 5s;
 constexpr Duration kProbeLimit = 1s;
 // For one of several folders. A host with one waits for ever.
 constexpr Duration kPrepareLimit = 1min;
-// With fewer, polling could use up a container's quota.
-constexpr std::size_t kLeastCoresToPoll = 4;
 
 host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   return {.self = {.name = config.name,
@@ -154,8 +151,7 @@ class HostService final : public Service {
   Task<std::string> ReportMetrics() override {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
-    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), host_.busiest(),
-                          catalog_reachable_);
+    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), catalog_reachable_);
   }
 
  private:
@@ -179,9 +175,6 @@ class HostService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
-  if (config.cores.value_or(os::CoreCount()) >= kLeastCoresToPoll) {
-    environment.runtime().AllowPolling();
-  }
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
   host::Options options = OptionsFor(config, catalog::ClusterId{id});
   options.credentials = [&environment] { return environment.network().keyring().Report(); };
@@ -190,7 +183,6 @@ Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const No
   }
   os::Presence presence(environment.runtime().random().Next());
   options.process = {presence.kernel(), presence.token()};
-  options.open_store = RealStores(environment.runtime());
   options.runs = os::Presence::MayLive;
   NEAP_LET(Disks disks, OpenDisks(environment.runtime(), config));
   return std::make_unique<HostService>(environment, std::move(presence), std::move(disks),

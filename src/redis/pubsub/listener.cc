@@ -46,6 +46,7 @@ Task<> Listener::Serve() {
     if (!roster_.has_topics()) {
       through_.reset();
       renewal_.reset();
+      sighting_.reset();
     }
     for (const Uptime end = runtime_.Now() + kStint; !requests_.empty() && runtime_.Now() < end;) {
       co_await Grant(TakeRequests());
@@ -89,12 +90,6 @@ Task<> Listener::Grant(std::vector<Request> requests) {
   }
   const Uptime sent = runtime_.Now();
   Result<std::uint64_t> last;
-  // The first fetch needs a time to compare with, from before anything that could expire.
-  if (!through_ && !lasts.empty()) {
-    const Result<Instant> time = co_await AskTime();
-    if (time) sighting_ = {sent, *time, sent};
-    if (!time) last = Failure(time.error());
-  }
   for (auto next = lasts.begin(); last && next != lasts.end();) {
     auto first = next;
     std::vector<Topic> topics;
@@ -191,11 +186,7 @@ Task<Result<>> Listener::FetchSome() {
   NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(fetch)));
   fetched->reply = std::move(answer.reply);
   NEAP_CO_LET(fetched->delivery, Decode<Delivery>(fetched->reply));
-  std::optional<Instant> time = fetched->delivery.time;
-  if (!time) {
-    NEAP_CO_LET(time, co_await AskTime());
-  }
-  CountUnseenTime(sent, *time);
+  if (const std::optional<Instant> time = fetched->delivery.time) CountUnseenTime(sent, *time);
   if (!Vouches(fetched->delivery.unbroken ? kTrustedLife : kTrustedMessageLife)) {
     CutOffAll();
     co_return {};
@@ -207,26 +198,17 @@ Task<Result<>> Listener::FetchSome() {
   co_return {};
 }
 
-Task<Result<Instant>> Listener::AskTime() {
-  if (runtime_.format() < Format::kV4)
-    co_return co_await AskTimeOfWait(*tenant_, fmt::format(":listener:{}", id_));
-  const Fetch nothing{id_, UINT64_MAX - 1, true};
-  NEAP_CO_LET(const Aside answer,
-              co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(nothing)));
-  NEAP_CO_LET(const auto delivery, Decode<Delivery>(answer.reply));
-  if (delivery.time) co_return *delivery.time;
-  co_return Fail(ErrorKind::kUnknown, "the primary's answer is malformed");
-}
-
 // Registrations and messages expire by the database's time. That outruns this host's count if its
 // clocks stood still, or the only clock leapt. A renewal since the last fetch may have come too
 // late.
 void Listener::CountUnseenTime(Uptime sent, Instant time) {
-  const Duration unseen = time - sighting_.time - (runtime_.Now() - sighting_.sent);
-  if (unseen > clock::kSlack) {
-    renewed_ = sighting_.renewed - unseen;
-    caught_up_ -= unseen;
-    renewal_.reset();
+  if (sighting_) {
+    const Duration unseen = time - sighting_->time - (runtime_.Now() - sighting_->sent);
+    if (unseen > clock::kSlack) {
+      renewed_ = sighting_->renewed - unseen;
+      caught_up_ -= unseen;
+      renewal_.reset();
+    }
   }
   sighting_ = {sent, time, renewed_};
 }

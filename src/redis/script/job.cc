@@ -7,9 +7,7 @@
 #include "redis/info.h"
 #include "redis/limits.h"
 #include "redis/precedence.h"
-#include "redis/pubsub/board.h"
 #include "redis/session_commands.h"
-#include "redis/slot_check.h"
 
 namespace neap::redis::script {
 namespace {
@@ -70,9 +68,7 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
   }
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
   if (call.transaction.has_waiters()) co_await GiveWayToBlocked(call, *signature);
-  if (signature->access == Access::kGrow) call.transaction.NoteStep(true);
-  if (call.transaction.slot_use() != nullptr)
-    co_return co_await RunInSlot(*command, call, Within::kScript);
+  call.transaction.NoteStep(signature->access == Access::kGrow);
   co_return co_await command->run(call);
 }
 
@@ -100,7 +96,6 @@ Task<Result<>> Job::RunCommand() {
   Call inner{.transaction = call.transaction,
              .reply = Writer(answer, protocol),
              .family = family,
-             .header = call.header,
              .reply_limit = kMaxMessageBytes,
              .in_script = true};
   inner.Begin(words);
@@ -110,9 +105,6 @@ Task<Result<>> Job::RunCommand() {
   // Raising the error would keep the writes so far, and Redis would have gone on to the rest.
   if (inner.past_limit || inner.too_long) {
     co_return Stop(std::string_view(answer).substr(1, answer.find('\r') - 1));
-  }
-  for (Publication& message : inner.footer.published) {
-    if (!pubsub::LeaveToHost(call, std::move(message))) co_return Stop(ReplyTooLarge());
   }
   if (call.transaction.written_bytes() - call.written_before > collections::kMaxWrittenBytes) {
     co_return collections::WritesTooMuch();

@@ -30,7 +30,6 @@ Task<Result<>> PopFrom(Call& call, Tree& list, Direction side, std::optional<std
   NEAP_CO_TRY(co_await ReplyElements(call, list, ranks, side));
   if (call.out_of_room) co_return {};
   NEAP_CO_TRY(co_await list.Erase(ranks));
-  if (ranks.size() > 0) call.transaction.NoteTaken();
   co_return co_await list.Save();
 }
 
@@ -104,7 +103,6 @@ Task<Result<>> Move(Call& call) {
   NEAP_CO_LET(const Item item, co_await from.At(ranks.first));
   if (!call.ReplyBytes(item.value)) co_return {};
   NEAP_CO_TRY(co_await from.Erase(ranks));
-  call.transaction.NoteTaken();
   NEAP_CO_TRY(co_await PushOne(to, to_side, item.value));
   NEAP_CO_TRY(co_await from.Save());
   co_return co_await to.Save();
@@ -201,7 +199,6 @@ Task<Result<>> Remove(Call& call) {
   NEAP_CO_LET(auto found, co_await Find(call, list, call.args[3], search));
   if (search.side == kLeft) std::ranges::reverse(found);
   for (const std::uint64_t rank : found) NEAP_CO_TRY(co_await list.Erase({rank, rank + 1}));
-  if (!found.empty()) call.transaction.NoteTaken();
   call.reply.Integer(found.size());
   co_return co_await list.Save();
 }

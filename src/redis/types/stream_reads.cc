@@ -1,5 +1,4 @@
 // XREAD and XREADGROUP.
-#include "base/checksum.h"
 #include "redis/blocking.h"
 #include "redis/types/streams.h"
 
@@ -129,7 +128,7 @@ Task<Result<>> Reading::ReadNew(Stream& stream, std::string_view key, Stream::Gr
   const Shelf entries = Shelf::Entries();
   NEAP_CO_LET(const Ranks ranks, co_await RanksAfter(stream, entries, group.last, request_.count));
   if (ranks.size() == 0) co_return {};
-  // Several consumers may be woken at once, and the one with the shortest way would always win.
+  // All consumers are woken at once, and the one with the shortest way would always win.
   if (call_.resumed) co_await call_.transaction.StandBy(call_.family, key, *call_.resumed);
   Begin(key);
   NEAP_CO_TRY(co_await ReplyEntries(call_, stream, ranks));
@@ -186,11 +185,7 @@ Task<Result<>> Reading::Finish() {
   call_.reply.NullArray();
   if (request_.timeout)
     NEAP_CO_TRY(co_await WaitFor(call_, request_.keys, *request_.timeout, /*takes=*/false));
-  if (!call_.footer.blocked) co_return {};
-  call_.footer.blocked->last_words = std::move(resolved_);
-  if (request_.group && call_.transaction.format() >= Format::kV4) {
-    call_.footer.blocked->vigil.group = Checksum(*request_.group);
-  }
+  if (call_.footer.blocked) call_.footer.blocked->last_words = std::move(resolved_);
   co_return {};
 }
 

@@ -22,7 +22,7 @@ import tempfile
 
 from . import judge, tamper, trial
 
-TOOLS = ("gcc", "etcd", "nft", "ip", "nsenter", "unshare", "setpriv", "openssl", "redis-server")
+TOOLS = ("gcc", "etcd", "nft", "ip", "nsenter", "unshare", "setpriv")
 
 
 def parse() -> argparse.Namespace:

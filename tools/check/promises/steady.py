@@ -11,11 +11,9 @@ import signal
 import socket
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from . import wire
-from .fleet import until
 from .record import Pen
 
 DATABASES, INTERVAL_S, SETTLING, MEASURED = 60, 9, 6, 3  # The last two count intervals.
@@ -34,9 +32,9 @@ def run(program: str, folder: str, pen: Pen) -> None:
             check=True,
         ).stdout
 
-    def kill_all(kind: str = "") -> None:
+    def kill_all() -> None:
         with open(folder + "/cluster.json") as file:
-            pids = [node["pid"] for node in json.load(file)["nodes"] if kind in node["name"]]
+            pids = [node["pid"] for node in json.load(file)["nodes"]]
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         for pid in pids:  # This is the first process of its namespace, so they are its children.
@@ -82,27 +80,6 @@ def run(program: str, folder: str, pen: Pen) -> None:
             rewrites=sorted(made.values()),
             asks=asks,
         )
-
-    def watch_retries() -> None:
-        """Every database wants a job at once, and there is no worker until the waits are long."""
-        def rewrites() -> list[float]:
-            for entry in os.scandir(folder + "/host-0/files"):
-                with contextlib.suppress(OSError):
-                    if not entry.name.endswith(".part") and entry.stat().st_mtime > began:
-                        made.setdefault(entry.stat().st_size // SIZE_STEP, entry.stat().st_mtime)
-            return list(made.values())
-
-        made: dict[int, float] = {}
-        # A due rewrite waits a hundredth of its interval at most, which is too short to time.
-        neap("db", "set", "--all", "--interval", "1h", "--yes")
-        kill_all("worker")
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda i: neap("db", "purge", f"idle{i}"), range(DATABASES)))
-        time.sleep(6)
-        began = time.time()
-        neap(*start)
-        until(lambda: len(rewrites()) >= DATABASES, 30)
-        pen("retries", jobs=DATABASES, rewrites=rewrites())
 
     start = (
         "up",
@@ -150,5 +127,4 @@ def run(program: str, folder: str, pen: Pen) -> None:
     time.sleep(1.1 * INTERVAL_S)
     neap(*start)
     watch("a power loss", dark_since)
-    watch_retries()
     kill_all()

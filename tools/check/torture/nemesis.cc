@@ -41,7 +41,7 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::GarblePatches,  &Nemesis::Limp,
                             &Nemesis::FeignDeath,     &Nemesis::OverloadPool,
                             &Nemesis::LoseDisk,       &Nemesis::BarDials,
-                            &Nemesis::CutFromPool,    &Nemesis::StrikeZone}) {
+                            &Nemesis::CutFromPool}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -173,19 +173,6 @@ void Nemesis::KillPrimaryAndAnother(Node& host) {
   Crash(host, random_.Chance(0.5));
   world_.RunFor(random_.Between(0ms, random_.Chance(0.5) ? 20ms : 1500ms));
   Crash(Target(), random_.Chance(0.5));
-}
-
-// Every third host has the same fault at one moment. Half of the time, etcd's leader was there too.
-void Nemesis::StrikeZone(Node& host) {
-  constexpr std::size_t kZones = 3;
-  constexpr std::array kFaults = {&Nemesis::CutPower, &Nemesis::StopGracefully, &Nemesis::Pause,
-                                  &Nemesis::Isolate, &Nemesis::Limp};
-  const Fault fault = kFaults[random_.Below(kFaults.size())];
-  const std::vector<Node*> hosts = cluster_.hosts();
-  for (std::size_t i = random_.Below(kZones); i < hosts.size(); i += kZones) {
-    if (!hosts[i]->destroyed) std::invoke(fault, this, *hosts[i]);
-  }
-  if (random_.Chance(0.5)) StopConsensus(host);
 }
 
 void Nemesis::StopGracefully(Node& host) {

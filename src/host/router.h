@@ -1,0 +1,108 @@
+// host/router.h: takes tenants' commands to their database's primary, on this host or another.
+//
+// It sends a write again only after hearing that it was not logged.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "catalog/password.h"
+#include "host/call_backs.h"
+#include "host/client_lists.h"
+#include "host/locator.h"
+#include "host/logins.h"
+#include "io/patience.h"
+#include "redis/backend.h"
+#include "redis/script/sandboxes.h"
+#include "tenancy/rations.h"
+#include "tenancy/tab.h"
+
+namespace neap::host {
+
+class Router final : public redis::Backend {
+ public:
+  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs)
+      : replicas_(replicas),
+        context_(replicas.context()),
+        locator_(replicas),
+        passwords_(context_.runtime),
+        shares_(shares),
+        call_backs_(call_backs) {}
+
+  // Takes what other hosts forward.
+  void Serve(rpc::Handlers& handlers);
+
+  Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
+                                                     std::string password) override;
+  Task<Result<redis::Whereabouts>> Locate(std::string database, DbId id) override;
+  Task<Result<std::string>> ListClientsElsewhere(DbId id) override {
+    return host::ListClientsElsewhere(context_, id);
+  }
+  [[nodiscard]] std::optional<redis::Glanced> Glance(DbId db, const redis::Batch& batch,
+                                                     engine::GlanceDepth depth,
+                                                     std::string& out) const override;
+  void Confirm(DbId db, std::uint64_t mark, std::function<void(bool)> told) override;
+  void OnGlanced(DbId db) override;
+
+ private:
+  class Tenant;
+
+  // From a host that is not the primary. Nothing was logged.
+  struct Redirect {
+    // It is the primary after all, but kept the batch waiting for so long that its client may have
+    // gone.
+    [[nodiscard]] bool only_late() const { return obstacle.empty() && !record; }
+
+    std::string obstacle;
+    std::optional<catalog::Database> record;
+  };
+  struct Forwarded {
+    std::optional<Redirect> redirect;
+    Bytes result;
+  };
+  struct Forward {
+    static constexpr rpc::Type kType = 70;
+    static constexpr bool kAdvisory = true;
+    using Reply = Forwarded;
+    // A read is sent again instead.
+    [[nodiscard]] bool lasting() const { return batch.writes && heard; }
+
+    DbId id{};
+    redis::Batch batch;
+    std::optional<Uptime> heard;  // See host/forwarding.h.
+    std::optional<Duration> window;
+  };
+  // Absent once the batch has run and its result has been appended.
+  using Attempt = Result<std::optional<Redirect>>;
+
+  Task<Result<Forwarded>> Answer(rpc::Channel& channel, Forward forward);
+  Task<Result<>> Run(const Tenant& tenant, const redis::Batch& batch, std::string& out,
+                     redis::Caller* caller, NodeName* served_by = nullptr);
+  Task<Result<>> Refresh(const Tenant& tenant);
+  [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
+                                   const replication::Replica* replica, std::size_t misses) const;
+  Task<> AwaitNews(DbId id, io::Patience& patience);
+  [[nodiscard]] bool JustDialled(const NodeName& host) const;
+  Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out, tenancy::Tab& tab,
+                        engine::Fence* fence);
+  [[nodiscard]] Attempt TurnAway(DbId id);
+  Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
+                      std::string& out, bool first_try, Uptime started, redis::Caller* caller);
+  Task<Result<>> SendTo(NodeName host, const Tenant& tenant, const redis::Batch& batch,
+                        std::string& out, bool first_try, Uptime started, redis::Caller* caller,
+                        std::optional<Redirect>& redirect);
+  Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  Locator locator_;
+  Logins logins_{replicas_, locator_};
+  catalog::PasswordChecker passwords_;
+  tenancy::Shares& shares_;
+  CallBacks& call_backs_;
+  tenancy::Rations rations_;
+  redis::script::Sandboxes sandboxes_;
+};
+
+}  // namespace neap::host

@@ -1,0 +1,30 @@
+#include "replication/backup.h"
+
+#include <algorithm>
+
+namespace neap::replication {
+
+Result<> Backup::OnAppend(Append append) {
+  NEAP_TRY(store_.history().CheckFit(append.after, append.entries, store_.record()));
+  matched_ = true;
+  if (!append.lost.empty()) store_.DoWithout(std::move(append.lost));
+  store_.TruncateAfter(append.after);
+  for (Entry& entry : append.entries) store_.Append(std::move(entry));
+  store_.Persist();
+  store_.Commit(std::min(append.committed, store_.history().last().index));
+  Acknowledge();
+  return {};
+}
+
+void Backup::Acknowledge() {
+  if (!matched_) return;
+  // Its disk may have no room for the files that it lacks until then.
+  if (store_.history().last().index >= target_) store_.holdings().DropFound();
+  const LogIndex held = store_.held();
+  const bool caught_up = held >= target_ && store_.complete();
+  if (caught_up) store_.MarkCurrent();
+  const Ack ack{store_.id(), held, caught_up && store_.sound()};
+  if (std::exchange(sent_, ack) != ack) session_.channel().Send(ack);
+}
+
+}  // namespace neap::replication
