@@ -43,7 +43,7 @@ Task<> Gatherer::Answer(std::map<std::string, Readers> round) {
 Task<Result<>> Gatherer::Revalidate() {
   const bool all_names = misses_ >= std::max(kLeastMisses, names_ / kListedPerMiss);
   NEAP_CO_LET(auto listing, co_await store_.List(all_names ? layout::kNames : io::kRebuiltKey));
-  if (std::exchange(revision_, listing.revision) != listing.revision ||
+  if (std::exchange(moment_, listing.moment()) != listing.moment() ||
       values_.size() > kMostValues + names_) {
     values_.clear();
     has_every_name_ = false;
@@ -58,9 +58,9 @@ Task<Result<>> Gatherer::Revalidate() {
 
 // The value may be of a later revision than this round's. Then no later round finds this one.
 Task<> Gatherer::Read(std::string key, Readers readers) {
-  const io::Consensus::Revision revision = revision_;
+  const io::Consensus::Moment moment = moment_;
   const Result<Value> value = co_await store_.Get(key);
-  if (value && revision == revision_) values_[std::move(key)] = *value;
+  if (value && moment == moment_) values_[std::move(key)] = *value;
   if (value && !*value) ++misses_;
   for (const auto& reader : readers) reader.Set(value);
 }

@@ -33,7 +33,7 @@ class Gatherer {
   io::Consensus& store_;
   std::map<std::string, Readers> waiting_;
 
-  io::Consensus::Revision revision_ = 0;
+  io::Consensus::Moment moment_;
   std::map<std::string, Value> values_;
   bool has_every_name_ = false;
   std::size_t names_ = 0;   // When they were last listed.

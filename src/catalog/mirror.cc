@@ -29,7 +29,7 @@ Task<> Mirror(io::Runtime& runtime, io::Consensus& consensus, std::string prefix
         if (++reported % kItemsPerTurn == 0) co_await io::Yield(runtime);
       }
       reader.listed();
-      const Error why = co_await consensus.Watch(prefix, listing->revision, reader.changed);
+      const Error why = co_await consensus.Watch(prefix, listing->moment(), reader.changed);
       Rare<"catalog: watch lost">();
       spdlog::info("listing {} again: {}", prefix, why.message);
       // Every host loses its watch at the same moment, so spread their listings out.

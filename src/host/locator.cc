@@ -123,11 +123,9 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
     const auto route = routes_.find(name);
     return route == routes_.end() ? std::nullopt : std::optional(route->second->record);
   }();
-  if (absent && !known) co_return Fail(ErrorKind::kNotFound, "there is no such database");
-  if (absent) co_return Remember(*known, true);
-
   Answers answers;
   if (known) answers = co_await AskHosts(catalog::Members(*known), name, Any);
+  if (!answers.newest && absent) co_return Fail(ErrorKind::kNotFound, "there is no such database");
   if (!answers.newest && CatalogGivenUp()) answers.newest = co_await AskAround(name);
   if (answers.newest) co_return Remember(*answers.newest);
   co_return NobodyKnows();
@@ -151,8 +149,8 @@ Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
     relay_.NoteFruitless();
-    // A client that is told that its password is wrong does not try again.
-    if (!co_await CatalogIsWhole()) co_return Fail(ErrorKind::kUnavailable, "it may be lost");
+    NEAP_CO_LET(const bool proved, co_await absence_.IsProved(name));
+    if (!proved) co_return Fail(ErrorKind::kUnavailable, "it may be lost");
   }
   unanswered_since_.reset();
   co_return record;
@@ -173,13 +171,6 @@ Duration Locator::SearchPatience() const {
 bool Locator::CatalogGivenUp() const {
   const Uptime now = context_.runtime.Now();
   return now - unanswered_since_.value_or(now) >= SearchPatience();
-}
-
-// A record is never removed, so a catalog that lacks one of this host's databases has been lost.
-Task<bool> Locator::CatalogIsWhole() {
-  const std::optional<DbId> held = replicas_.AnyMember();
-  if (!held) co_return true;
-  co_return (co_await catalog_.Get(*held)).has_value();
 }
 
 Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::string name,

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "host/absence.h"
 #include "host/relay.h"
 #include "host/search.h"
 #include "replication/replicas.h"
@@ -73,7 +74,6 @@ class Locator {
                                                         bool from_catalog = false);
   void NoteAsked();
   Task<Result<catalog::Database>> AskCatalog(std::string name);
-  Task<bool> CatalogIsWhole();
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] bool CatalogGivenUp() const;
   Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
@@ -85,6 +85,7 @@ class Locator {
   replication::Context& context_;
   Relay relay_{context_, context_.catalog.consensus()};
   catalog::Catalog catalog_{context_.runtime, relay_};
+  Absence absence_{replicas_, relay_};
   Search search_{replicas_};
   std::map<std::string, std::shared_ptr<Route>> routes_;
   std::set<DbId> superseded_;

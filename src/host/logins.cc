@@ -49,7 +49,13 @@ Task<Instant> Logins::TimeFor(const catalog::Database& record) {
   };
   if (record.dropped || std::ranges::none_of(record.passwords, ends))
     co_return context_.runtime.WallTime();
-  co_await time_.Consult(catalog::Members(record));
+  // On one machine all three clocks may have been fast, and have been put right since.
+  const auto may_last = [this](const catalog::PasswordHash& password) {
+    return password.until &&
+           (context_.runtime.WallTime() < *password.until || !time_.HasPassed(*password.until));
+  };
+  if (std::ranges::any_of(record.passwords, may_last))
+    co_await time_.Consult(catalog::Members(record));
   co_return time_.Now();
 }
 

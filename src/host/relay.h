@@ -23,11 +23,14 @@ class Relay final : public io::Consensus {
 
   Task<Result<Value>> Get(std::string key) override;
   Task<Result<Listing>> List(std::string prefix) override { return store_.List(std::move(prefix)); }
+  Task<Result<std::string>> FirstKey(std::string prefix) override {
+    return store_.FirstKey(std::move(prefix));
+  }
   Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
                                std::vector<Item> changes) override {
     return store_.SwapIf(std::move(conditions), std::move(guard), std::move(changes));
   }
-  Task<Error> Watch(std::string prefix, Revision after,
+  Task<Error> Watch(std::string prefix, Moment after,
                     std::function<void(const Item&)> changed) override {
     return store_.Watch(std::move(prefix), after, std::move(changed));
   }

@@ -30,9 +30,19 @@ class Consensus {
     std::string key;
     Value value;
   };
+  // A revision means nothing to a store that has replaced the one that gave it.
+  struct Moment {
+    Revision revision = 0;
+    std::size_t replacements = 0;  // That this process had seen by then.
+
+    bool operator==(const Moment&) const = default;
+  };
   struct Listing {
     Revision revision = 0;
     std::vector<Item> items;  // Sorted by key.
+    std::size_t replacements = 0;
+
+    [[nodiscard]] Moment moment() const { return {revision, replacements}; }
   };
   struct Swapped {
     bool applied = false;
@@ -53,6 +63,8 @@ class Consensus {
 
   virtual Task<Result<Value>> Get(std::string key) = 0;
   virtual Task<Result<Listing>> List(std::string prefix) = 0;
+  // Empty if no key has the prefix.
+  virtual Task<Result<std::string>> FirstKey(std::string prefix) = 0;
 
   // Makes all of `changes` atomically if `guard` is the case.
   Task<Result<Swapped>> Swap(Item guard, std::vector<Item> changes) {
@@ -64,7 +76,7 @@ class Consensus {
 
   // Reports each change under `prefix` later than `after`, in order, perhaps late. It rides out
   // lost connections, and returns only when the caller must List again.
-  virtual Task<Error> Watch(std::string prefix, Revision after,
+  virtual Task<Error> Watch(std::string prefix, Moment after,
                             std::function<void(const Item&)> changed) = 0;
 
   // Someone may be waiting for a watch to report. One whose server has frozen then moves within

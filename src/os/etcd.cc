@@ -100,7 +100,7 @@ Task<Result<Etcd::Value>> Etcd::Get(std::string key) {
 }
 
 Task<Result<Etcd::Listing>> Etcd::List(std::string prefix) {
-  Listing listing;
+  Listing listing{.replacements = gateway_.replacements()};
   for (bool more = true; more;) {
     Json request = Span(listing.items.empty() ? prefix : listing.items.back().key + '\0', prefix);
     request["limit"] = kPageItems;
@@ -108,11 +108,22 @@ Task<Result<Etcd::Listing>> Etcd::List(std::string prefix) {
     const Result<Json> page = co_await gateway_.Read("/v3/kv/range", std::move(request));
     // Even if etcd refused: the revision was compacted meanwhile, and another try may work.
     if (!page) co_return Fail(ErrorKind::kUnavailable, "{}", page.error().message);
+    if (listing.replacements != gateway_.replacements()) {  // The page may be either etcd's.
+      listing = {.replacements = gateway_.replacements()};
+      continue;
+    }
     if (listing.revision == 0) listing.revision = RevisionOf(*page);
     for (const Json& pair : Field(*page, "kvs")) listing.items.push_back(ItemOf(pair));
     more = Field(*page, "more") == true;
   }
   co_return listing;
+}
+
+Task<Result<std::string>> Etcd::FirstKey(std::string prefix) {
+  Json request = Span(prefix, prefix);
+  request["limit"] = 1;
+  NEAP_CO_LET(const Json page, co_await gateway_.Read("/v3/kv/range", std::move(request)));
+  co_return ItemOf(First(Field(page, "kvs"))).key;
 }
 
 Task<Result<Etcd::Swapped>> Etcd::SwapIf(std::vector<Item> conditions, Item guard,
@@ -154,19 +165,18 @@ Task<Result<Etcd::Swapped>> Etcd::SwapIf(std::vector<Item> conditions, Item guar
   co_return Swapped{.found = ValueOf(First(Field(outcome, "responses")))};
 }
 
-Task<Error> Etcd::Watch(std::string prefix, Revision after,
+Task<Error> Etcd::Watch(std::string prefix, Moment after,
                         std::function<void(const Item&)> changed) {
-  const std::size_t replacements = gateway_.replacements();
   const auto receive = [&](const Json& message) -> Result<> {
-    if (gateway_.replacements() != replacements) {
+    if (gateway_.replacements() != after.replacements) {
       return Fail(ErrorKind::kNotFound, "etcd was replaced");
     }
-    return Follow(message, after, changed);
+    return Follow(message, after.revision, changed);
   };
   while (true) {
     Json request = Span(prefix, prefix);
     // One early, since 3.4 leaves out the deletes of a first revision that is the compacted one.
-    request["start_revision"] = std::max<Revision>(after, 1);
+    request["start_revision"] = std::max<Revision>(after.revision, 1);
     request["progress_notify"] = true;
     const Error why = co_await gateway_.Stream(
         "/v3/watch", {{"create_request", std::move(request)}}, 3 * kWatchProgressInterval, receive);

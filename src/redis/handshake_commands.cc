@@ -14,24 +14,27 @@ constexpr Duration kWrongPasswordDelay = 20ms;
 // With its wait for the tenant's other listings.
 constexpr Duration kListingLimit = 3s;
 
+// Sets `database` to the name that the result is about.
 Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
-                                                 std::string_view password) {
+                                                 std::string_view password, std::string& database) {
   if (const std::size_t colon = password.find(':');
       user == kNoUser && colon != std::string_view::npos) {
-    auto tenant = co_await backend.LogIn(std::string(password.substr(0, colon)),
-                                         std::string(password.substr(colon + 1)));
+    database = password.substr(0, colon);
+    auto tenant = co_await backend.LogIn(database, std::string(password.substr(colon + 1)));
     if (tenant || tenant.error().kind != ErrorKind::kInvalid) co_return tenant;
   }
-  co_return co_await backend.LogIn(std::string(user), std::string(password));
+  database = user;
+  co_return co_await backend.LogIn(database, std::string(password));
 }
 
 // Replies only if it fails, which leaves the session as it was.
 Task<bool> LogIn(Session& session, std::string_view user, std::string_view password) {
   Commons& commons = session.commons;
   Result<std::unique_ptr<Tenant>> tenant = Failure(Error{});
+  std::string database;
   if (user.size() + password.size() <= kMaxRequestBytesBeforeLogin) {
     const Uptime began = commons.runtime.Now();
-    tenant = co_await FindTenant(commons.backend, user, password);
+    tenant = co_await FindTenant(commons.backend, user, password, database);
     if (commons.runtime.Now() - began >= kStall) session.pipe.attendance().OnHeldUp();
   }
   if (!tenant && tenant.error().kind == ErrorKind::kInvalid) {
@@ -42,7 +45,7 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   }
   if (!tenant) {
     // What the client has sent after this would go to the wrong database.
-    if (session.tenant && session.tenant->name() != user) session.quitting = true;
+    if (session.tenant && session.tenant->name() != database) session.quitting = true;
     session.reply().Error(NotDone(tenant.error()));
     co_return false;
   }

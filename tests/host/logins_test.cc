@@ -76,6 +76,55 @@ TEST_F(ChangedPassword, WorksAtOnceEvenIfThePrimaryHasYetToHear) {
   EXPECT_TRUE(Writes(Connect(3, "new")));
 }
 
+// Bug 20.20. The host whose clocks stand still, whether its wall clock does too, and whether the
+// only other clock that is left is host 1's.
+class Standstill : public ChangedPassword,
+                   public testing::WithParamInterface<std::tuple<std::size_t, bool, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(EachKind, Standstill,
+                         testing::Combine(testing::Values(0, 2), testing::Bool(), testing::Bool()));
+
+TEST_P(Standstill, NeitherLengthensNorShortensAnOverlap) {
+  const auto [host, wall_too, others_down] = GetParam();
+  redis::Client& client = Connect(host, "secret");
+  Change(1min);
+  world_.RunFor(5s);
+  for (const std::size_t other : {0, 2, 3}) {
+    if (others_down && other != host) cluster_.machine(other).LosePower();
+  }
+  world_.RunFor(15s);
+  cluster_.machine(host).runtime().PauseWithClocks(wall_too);
+  world_.RunFor(20s);
+  cluster_.machine(host).runtime().Resume();
+  world_.RunFor(17s);
+  EXPECT_TRUE(Writes(client));
+  world_.RunFor(3s + redis::kRevocationTime);
+  EXPECT_TRUE(client.closed());
+  redis::Client late(laptop_.runtime(), laptop_.network(), cluster_.machine(host).name() + ":1");
+  EXPECT_FALSE(world_.Run(late.LogIn("acme", "secret", 5s)));
+}
+
+// The host whose clock leaps, and by how many hours.
+class Leap : public ChangedPassword,
+             public testing::WithParamInterface<std::tuple<std::size_t, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(EachKind, Leap,
+                         testing::Combine(testing::Values(0, 1), testing::Values(-1, 1)));
+
+TEST_P(Leap, OfOneOfTheLastTwoClocksDoesNeither) {
+  const auto [host, hours] = GetParam();
+  for (const std::size_t door : {0, 1}) Connect(door, "secret");
+  Change(1min);
+  world_.RunFor(5s);
+  for (const std::size_t other : {2, 3}) cluster_.machine(other).LosePower();
+  world_.RunFor(5s);
+  cluster_.machine(host).runtime().SetClockError(hours * 1h);
+  world_.RunFor(47s);
+  for (redis::Client& client : clients_) EXPECT_TRUE(Writes(client));
+  world_.RunFor(3s + redis::kRevocationTime);
+  for (const redis::Client& client : clients_) EXPECT_TRUE(client.closed());
+}
+
 class ChangedUnheard : public ChangedPassword {
  protected:
   static constexpr std::size_t kBackup = 2;

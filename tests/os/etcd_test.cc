@@ -94,7 +94,7 @@ struct EtcdTest : OsTest {
     RunUntil(runtime(), [&] { return runtime().Run(Add(key, "v")).has_value(); });
   }
 
-  Task<> Watch(std::string prefix, io::Consensus::Revision after) {
+  Task<> Watch(std::string prefix, io::Consensus::Moment after) {
     watch_ended = co_await etcd().Watch(prefix, after, [this](const Item& item) {
       watched.push_back(item.key + "=" + item.value.value_or("gone"));
     });
@@ -172,10 +172,17 @@ TEST_F(EtcdTest, BatchesSwapsWithinEtcdsLimitsAndListsInPages) {
   EXPECT_LT(listing.revision, kCount / 20);
 }
 
+TEST_F(EtcdTest, TheFirstKeyOfAPrefixIsFound) {
+  StartCluster(1);
+  for (const char* key : {"a", "c/2", "c/1", "d"}) Do(Add(key, "v"));
+  EXPECT_EQ(Do(etcd().FirstKey("c/")), "c/1");
+  EXPECT_EQ(Do(etcd().FirstKey("b/")), "");
+}
+
 TEST_F(EtcdTest, AWatchResumesAfterARestart) {
   StartCluster(1);
   Do(Add("w/old", "0"));
-  const auto after = Do(etcd().List("w/")).revision;
+  const auto after = Do(etcd().List("w/")).moment();
   Do(etcd().Swap({"w/old", "0"}, {{"w/old", std::nullopt}, {"w/new", "1"}, {"x", "2"}}));
   scope.Spawn(Watch("w/", after));
   RunUntil(runtime(), [&] { return watched.size() == 2; });
@@ -196,7 +203,7 @@ TEST_F(EtcdTest, AWatchEndsIfItsHistoryIsGone) {
   for (const char* key : {"a", "b", "c"}) Do(Add(key, ""));
   EtcdGateway gateway(runtime(), environment->network(), {{members[0].client}});
   Do(gateway.Write("/v3/kv/compaction", {{"revision", 4}}));
-  runtime().Run(Watch("", 1));
+  runtime().Run(Watch("", {1}));
   EXPECT_THAT(watch_ended->message, testing::HasSubstr("compacted"));
 }
 
@@ -208,7 +215,7 @@ TEST_F(EtcdTest, ADeleteAtTheCompactedRevisionIsNotMissedInSilence) {
   EtcdGateway gateway(runtime(), environment->network(), {{members[0].client}});
   Do(gateway.Write("/v3/kv/compaction", {{"revision", 3}, {"physical", true}}));
   Scope watching;
-  watching.Spawn(Watch("", 2));
+  watching.Spawn(Watch("", {2}));
   RunUntil(runtime(), [&] { return watch_ended || !watched.empty(); });
   EXPECT_TRUE(watch_ended || watched.front() == "a=gone") << watched.front();
 }
@@ -250,7 +257,7 @@ TEST_F(EtcdTest, AWatchThatIsCheckedLeavesAFrozenMember) {
         clients.emplace_back(runtime(), environment->network(),
                              std::vector<Endpoint>{{members[0].client}, {members[1].client}});
     watching.Spawn([](Etcd& client, std::size_t& heard) -> Task<> {
-      co_await client.Watch("k", 1, [&](const Item&) { ++heard; });
+      co_await client.Watch("k", {1}, [&](const Item&) { ++heard; });
     }(client, heard));
   }
   Settle("k1");
@@ -268,7 +275,7 @@ TEST_F(EtcdTest, AWatchThatIsCheckedLeavesAFrozenMember) {
 
 TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
   StartCluster(3);
-  scope.Spawn(Watch("k", Do(etcd().List("k")).revision));
+  scope.Spawn(Watch("k", Do(etcd().List("k")).moment()));
   std::vector<std::string> expected;
   for (Member& member : members) {
     Kill(member);
@@ -341,7 +348,7 @@ INSTANTIATE_TEST_SUITE_P(ByToken, ReplacedTest, testing::Values("first", "second
 TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   StartCluster(1);
   Do(Add("a", "1"));
-  scope.Spawn(Watch("", 0));
+  scope.Spawn(Watch("", {0}));
   RunUntil(runtime(), [&] { return !watched.empty(); });
   Kill(members[0]);
   fs::remove_all(folder() / members[0].peer);
@@ -355,6 +362,26 @@ TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   Etcd command(runtime(), environment->network(), {{members[0].client}});
   Do(command.Swap({io::kRebuiltKey, std::nullopt}, {{io::kRebuiltKey, "1"}}));
   EXPECT_TRUE(Do(Add("b", "2")).applied);
+}
+
+// Bug 20.21. The new etcd would wait in silence until it had come as far as the old one.
+TEST_P(ReplacedTest, AWatchFromAListingOfTheOldOneEnds) {
+  StartCluster(1);
+  for (const char* key : {"a", "b", "c", "d"}) Do(Add(key, "1"));
+  const auto listing = Do(etcd().List(""));
+  Kill(members[0]);
+  fs::remove_all(folder() / members[0].peer);
+  Start(members[0], GetParam());
+  AwaitQuorum();
+  scope.Spawn(Watch("", listing.moment()));
+  RunUntil(runtime(), [&] { return watch_ended.has_value(); });
+
+  watch_ended.reset();
+  scope.Spawn(Watch("", Do(etcd().List("")).moment()));
+  Etcd command(runtime(), environment->network(), {{members[0].client}});
+  Do(command.Swap({"e", std::nullopt}, {{"e", "2"}}));
+  RunUntil(runtime(), [&] { return watch_ended || !watched.empty(); });
+  EXPECT_THAT(watched, ElementsAre("e=2"));
 }
 
 TEST_P(ReplacedTest, AMarkBehindAnEarlierOneThawsToo) {

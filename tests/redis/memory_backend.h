@@ -169,6 +169,7 @@ class MemoryBackend final : public Backend {
   explicit MemoryBackend(io::Runtime& runtime) : runtime_(runtime) {}
 
   Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database, std::string password) override {
+    if (database == out_of_reach) co_return Fail(ErrorKind::kUnavailable, "nobody answers");
     if (!databases.contains(database) || password != MemoryDatabase::kPassword) {
       co_return Fail(ErrorKind::kInvalid, "wrong database or password");
     }
@@ -202,6 +203,7 @@ class MemoryBackend final : public Backend {
   std::map<std::string, MemoryDatabase> databases{{"acme", {}}, {"other", {}}};
   Instant now{1'800'000'000s};
   std::size_t locates = 0;
+  std::optional<std::string> out_of_reach;  // A name whose logins can't be judged.
 
  private:
   static DbId IdOf(const std::string& name) { return DbId{name == "acme" ? 1U : 2U}; }

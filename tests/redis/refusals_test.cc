@@ -48,6 +48,27 @@ TEST(Refusals, AVisitToAnotherDatabaseEndsNoWatch) {
   EXPECT_THAT(wire.Exchange(kBlock), EndsWith("*-1\r\n"));
 }
 
+// Bug 20.23.
+TEST(Refusals, OneOfALoginClosesTheConnectionIfItWasForAnotherDatabase) {
+  for (const std::string from : {"default", "acme"}) {
+    for (const std::string to : {"default", "acme"}) {
+      for (const std::string& login :
+           {"AUTH " + to + " secret", "AUTH " + to + ":secret", "AUTH default " + to + ":secret",
+            "HELLO 2 AUTH default " + to + ":secret"}) {
+        SCOPED_TRACE(fmt::format("{} from {}", login, from));
+        Rig rig;
+        rig.backend.databases["default"];
+        Wire wire(rig, from);
+        rig.backend.out_of_reach = to;
+        const std::string replies = wire.Exchange(login + "\r\nSET k v\r\n");
+        EXPECT_THAT(replies, StartsWith("-TRYAGAIN"));
+        EXPECT_EQ(replies.ends_with("+OK\r\n"), from == to);
+        EXPECT_EQ(wire.closed(), from != to);
+      }
+    }
+  }
+}
+
 TEST(Refusals, AuthKeepsTheFamilysNumber) {
   Rig rig;
   Wire(rig, "acme").Exchange("SELECT 2\r\nAUTH other secret\r\nSET k v\r\n");

@@ -13,7 +13,7 @@ class WorldTest : public testing::Test {
     return world.Run(consensus.Swap({key, std::nullopt}, {{key, value}}));
   }
   Task<> Watch(io::Consensus::Revision after) {
-    co_await consensus.Watch("a/", after, [&](const auto& item) { seen.push_back(item.key); });
+    co_await consensus.Watch("a/", {after}, [&](const auto& item) { seen.push_back(item.key); });
     seen.emplace_back("ended");
   }
 

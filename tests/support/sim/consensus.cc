@@ -85,6 +85,13 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
   });
 }
 
+Task<Result<std::string>> Consensus::FirstKey(std::string prefix) {
+  return Call([this, prefix = std::move(prefix)] {
+    const auto first = store_.values_.lower_bound(prefix);
+    return first != store_.values_.end() && first->first.starts_with(prefix) ? first->first : "";
+  });
+}
+
 Task<Result<io::Consensus::Swapped>> Consensus::SwapIf(std::vector<Item> conditions, Item guard,
                                                        std::vector<Item> changes) {
   if (store_.swap_cost_ > 0us) {
@@ -108,14 +115,14 @@ Task<Result<io::Consensus::Swapped>> Consensus::SwapIf(std::vector<Item> conditi
   co_return co_await TimeOut();
 }
 
-Task<Error> Consensus::Watch(std::string prefix, Revision after,
+Task<Error> Consensus::Watch(std::string prefix, Moment after,
                              std::function<void(const Item&)> changed) {
   while (true) {
-    while (after >= store_.revision_) co_await store_.changed_.Wait();
+    while (after.revision >= store_.revision_) co_await store_.changed_.Wait();
     co_await io::Sleep(runtime_, conditions_.watch_lag.Draw(random_));
     while (!Connected()) co_await io::Sleep(runtime_, kReconnectGap);
-    for (; after < store_.revision_; ++after) {
-      const auto behind = static_cast<std::size_t>(store_.revision_ - after);
+    for (; after.revision < store_.revision_; ++after.revision) {
+      const auto behind = static_cast<std::size_t>(store_.revision_ - after.revision);
       if (behind > store_.history_.size()) {
         Rare<"sim: watch compacted">();
         co_return Error{ErrorKind::kUnavailable, "the revision to watch from has been compacted"};

@@ -66,9 +66,10 @@ class Consensus final : public io::Consensus {
 
   Task<Result<Value>> Get(std::string key) override;
   Task<Result<Listing>> List(std::string prefix) override;
+  Task<Result<std::string>> FirstKey(std::string prefix) override;
   Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
                                std::vector<Item> changes) override;
-  Task<Error> Watch(std::string prefix, Revision after,
+  Task<Error> Watch(std::string prefix, Moment after,
                     std::function<void(const Item&)> changed) override;
 
   [[nodiscard]] Conditions& conditions() { return conditions_; }

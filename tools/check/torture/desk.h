@@ -21,9 +21,12 @@ class WaryConsensus final : public io::Consensus {
 
   Task<Result<Value>> Get(std::string key) override { return inner_.Get(std::move(key)); }
   Task<Result<Listing>> List(std::string prefix) override { return inner_.List(std::move(prefix)); }
+  Task<Result<std::string>> FirstKey(std::string prefix) override {
+    return inner_.FirstKey(std::move(prefix));
+  }
   Task<Result<Swapped>> SwapIf(std::vector<Item> conditions, Item guard,
                                std::vector<Item> changes) override;
-  Task<Error> Watch(std::string prefix, Revision after,
+  Task<Error> Watch(std::string prefix, Moment after,
                     std::function<void(const Item&)> changed) override {
     return inner_.Watch(std::move(prefix), after, std::move(changed));
   }
