@@ -16,7 +16,17 @@ constexpr std::size_t kHostsAtOnce = 64;
 
 }  // namespace
 
+void Absence::Prepare() {
+  if (!std::exchange(prepared_, true) && !replicas_.AnyMember()) scope_.Spawn(FindProof());
+}
+
+Task<> Absence::FindProof() {
+  const Semaphore::Permit turn = co_await finding_.Acquire();
+  proof_ = (co_await consensus_.FirstKey(layout::kDatabases)).value_or("");
+}
+
 Task<Result<bool>> Absence::IsProved(std::string name) {
+  std::ignore = co_await finding_.Acquire();
   if (context_.catalog.consensus().frozen()) co_return false;
   const std::optional<DbId> held = replicas_.AnyMember();
   if (held) proof_ = layout::DatabaseKey(*held);

@@ -145,6 +145,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindNamesake(std::string name) {
 Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
   NoteAsked();
   if (routes_.contains(name)) relay_.NoteFruitless();
+  absence_.Prepare();
   Result<catalog::Database> record = co_await catalog_.FindLatest(name);
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
