@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/catalog_loss.h"
 #include "admin/clocks.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
@@ -154,23 +155,17 @@ Task<Result<bool>> Admitter::CatalogLacks(DbId id) {
 
 // After a loss every name looks free, and a newcomer would take it from a tenant that has data.
 Task<Result<>> Admitter::CheckCatalogNotLost() {
-  bool lacks = false;
-  if (sample_) {
-    NEAP_CO_LET(lacks, co_await CatalogLacks(*sample_));
-  }
-  // All that have a database may be silent.
-  bool lost = lacks;
-  if (!lost && !cluster_.directory_complete()) {
-    const Recalled recalled = co_await RecallDirectory(cluster_);
-    NEAP_CO_LET(lost, co_await ShowsLoss(cluster_, recalled));
-  }
-  if (!lost) co_return {};
+  NEAP_CO_TRY(co_await CheckNotLost(cluster_));
+  // One that was put back from a snapshot is not blank.
+  if (!sample_) co_return {};
+  NEAP_CO_LET(const bool lacks, co_await CatalogLacks(*sample_));
+  if (!lacks) co_return {};
   NEAP_CO_LET(const bool rebuilt,
               co_await cluster_.Persevere([&] { return cluster_.catalog().WasRebuilt(); }));
   if (rebuilt) co_return {};
-  co_return Fail(ErrorKind::kInvalid,
-                 "the hosts {} databases that the catalog lacks. Run `neap catalog rebuild` first",
-                 lacks ? "have" : "may have");
+  co_return Fail(
+      ErrorKind::kInvalid,
+      "the hosts have databases that the catalog lacks. Run `neap catalog rebuild` first");
 }
 
 Task<Result<>> Admitter::LookUp(const std::string& name) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 
+#include "admin/catalog_loss.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"
@@ -248,12 +249,14 @@ Task<Result<>> Drain(Cluster& cluster, NodeName host) {
 }
 
 Task<Result<>> DrainAll(Cluster& cluster, std::vector<NodeName> hosts) {
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
   NEAP_CO_TRY(co_await Empty(cluster, hosts, Wiped::kNo));
   co_return co_await ForEach(hosts.size(), kUpdatesAtOnce,
                              [&](std::size_t i) { return AwaitNodeStored(cluster, hosts[i]); });
 }
 
 Task<Result<>> Undrain(Cluster& cluster, NodeName host) {
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
   NEAP_CO_TRY(cluster.FindHost(host));
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().SetDraining(host, false); }));
@@ -303,6 +306,7 @@ Task<Result<>> CheckRemovable(Cluster& cluster, NodeName host) {
 }
 
 Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
   NEAP_CO_TRY(co_await CheckRemovable(cluster, name));
   if (Result<catalog::Node> host = cluster.FindHost(name)) {
     const bool has_run = cluster.directory().Knows(name);

@@ -20,6 +20,7 @@ using enum Verdict::Kind;
 using Remedy = Rebuilt::Frozen::Remedy;
 
 constexpr std::size_t kAtOnce = 64;
+constexpr int kTries = 3;
 constexpr const char* kNameTaken = "another database has its name";
 
 // The host is asked first, so a catalog that was never wound back is at least as new.
@@ -70,9 +71,7 @@ class Rebuild {
 
   // Changes nothing.
   Task<Result<>> Plan() {
-    recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
-    survey_ = co_await SurveyFleet(cluster_);
-    NEAP_CO_TRY(survey_.catalog);
+    NEAP_CO_TRY(co_await AskHosts());
     RecallMissedDrops(recalled_.nodes, survey_);
     for (catalog::Node& node : recalled_.nodes) PlanRemoval(node);
     NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
@@ -86,6 +85,12 @@ class Rebuild {
     const catalog::Marks& marks = survey_.marks;
     partial_ = marks.reserved.contains(kEveryName) ||
                (!marks.rebuilt && (survey_.databases.empty() || !CatalogTrouble(survey_).empty()));
+    if (partial_ && recalled_.heard.empty() && !accept_loss_) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "the cluster's settings are not known, so nothing was done: no host can read "
+                     "the file `directory` in its first data folder. Mend that and run this again, "
+                     "or do without them with --accept-loss");
+    }
     const Strays strays(survey_);
     for (const std::string& name : consent_.revive) {
       if (strays.Named(name).empty()) co_return NoSuchDatabase(survey_, name);
@@ -99,6 +104,7 @@ class Rebuild {
       for (const NodeName& host : unheard_)
         losses_.push_back(fmt::format("any database that only {} knows of loses its name", host));
     }
+    if (partial_) PlanWithoutDirectories();
     co_return {};
   }
 
@@ -128,6 +134,38 @@ class Rebuild {
     const DatabaseView* view;
     Verdict::Kind kind;
   };
+
+  // Hosts that come back between the two questions have answered only the second.
+  Task<Result<>> AskHosts() {
+    for (int tries = 1;; ++tries) {
+      recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
+      survey_ = co_await SurveyFleet(cluster_);
+      if (!survey_.catalog || WithoutDirectory().empty() || tries == kTries)
+        co_return survey_.catalog;
+    }
+  }
+
+  [[nodiscard]] std::vector<NodeName> WithoutDirectory() const {
+    std::vector<NodeName> hosts;
+    for (const HostView& host : survey_.hosts) {
+      if (host.heard() && !recalled_.heard.contains(host.node.name))
+        hosts.push_back(host.node.name);
+    }
+    return hosts;
+  }
+
+  // Like a silent host, each may have the only copy of an operator's change.
+  void PlanWithoutDirectories() {
+    for (const NodeName& host : WithoutDirectory()) {
+      if (accept_loss_) {
+        losses_.push_back(
+            fmt::format("any setting, drain or removal that only {} had stored is undone", host));
+      } else {
+        unheard_.push_back(host);
+        rebuilt_.without_directory.push_back(host);
+      }
+    }
+  }
 
   // The catalog may list a node that was removed, if an earlier rebuild missed that or the node has
   // rejoined. One that has replicas by now is only drained.

@@ -25,6 +25,8 @@ struct Rebuilt {
   std::vector<Frozen> frozen;
   // Hosts that may hold a database of which no other knows. While there are any, no name is free.
   std::vector<NodeName> unheard;
+  // Those of them that answer, but have not told of the nodes and settings that they had stored.
+  std::vector<NodeName> without_directory;
 };
 
 // How far accepting loss goes.

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "admin/catalog_loss.h"
 #include "admin/clocks.h"
 #include "admin/creating.h"
 #include "admin/office_hours.h"
+#include "admin/sight.h"
 #include "admin/storing.h"
+#include "admin/strays.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
@@ -90,6 +93,22 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const Database
   co_return changed;
 }
 
+// The databases that a rebuild has left out, by name. `*` stands for those that nobody has told of.
+std::map<std::string, Error> LeftOut(const Survey& survey) {
+  std::vector<std::string> names = FrozenOutOfSight(survey);
+  const Strays strays(survey);
+  for (const DatabaseView& view : survey.databases) {
+    if (!view.in_catalog && !view.record.dropped && !strays.SetAside(view))
+      names.push_back(view.record.name);
+  }
+  std::map<std::string, Error> left_out;
+  for (const std::string& name : names)
+    left_out[name] = {ErrorKind::kUnavailable, "the catalog lacks it. Run `neap catalog rebuild`"};
+  if (const std::string blindness = Blindness(survey); !blindness.empty())
+    left_out[catalog::kEveryName] = {ErrorKind::kUnavailable, blindness};
+  return left_out;
+}
+
 }  // namespace
 
 Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
@@ -151,8 +170,14 @@ Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string nam
 
 Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
   NEAP_CO_TRY(CheckChange(cluster, change));
-  NEAP_CO_LET(auto records, co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
-  ChangedAll all;
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
+  NEAP_CO_LET(const Survey survey,
+              co_await cluster.Persevere([&] { return SurveyCatalog(cluster); }));
+  ChangedAll all{.failed = LeftOut(survey)};
+  std::vector<catalog::Database> records;
+  for (const DatabaseView& view : survey.databases) {
+    if (view.in_catalog) records.push_back(view.record);
+  }
   std::erase_if(records, [&](const catalog::Database& record) {
     const bool lacks = !record.dropped && change.family &&
                        !Has(record.settings.families, *change.family) &&
@@ -169,7 +194,8 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
         const Result<catalog::Database> changed = co_await Change(cluster, records[i].id, change);
         if (changed) {
           cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
-        } else if (changed.error().kind != ErrorKind::kNotFound) {  // It was dropped meanwhile.
+        } else if (const auto now = co_await cluster.catalog().Get(records[i].id);
+                   !now || !now->dropped) {
           all.failed.emplace(records[i].name, changed.error());
         }
         co_return {};

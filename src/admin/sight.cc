@@ -81,7 +81,7 @@ std::string CatalogTrouble(const Survey& survey) {
     return fmt::format("was replaced, so nothing fails over on {}. Run `neap catalog rebuild`",
                        Some(frozen));
   }
-  if (!MayHaveBeenLost(survey)) return "";
+  if (!MayHaveBeenLost(survey)) return survey.loss;
   return fmt::format(
       "{}does not know every host. Start them and, if it was lost, run `neap catalog rebuild`",
       survey.databases.empty() ? "has no databases, and " : "");

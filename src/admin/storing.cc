@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/catalog_loss.h"
 #include "admin/waiting.h"
 #include "catalog/layout.h"
 
@@ -26,18 +27,18 @@ Task<Result<>> CheckStoredNow(Cluster& cluster, const catalog::Database& record)
 }
 
 Task<Result<>> CheckSettingsNotLost(Cluster& cluster) {
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
   NEAP_CO_LET(const bool stored,
               co_await cluster.Persevere([&] { return cluster.catalog().HasSettings(); }));
   if (stored)
     co_return co_await cluster.Persevere([&] { return CheckAllHeard(cluster.catalog()); });
   const Recalled recalled = co_await RecallDirectory(cluster);
-  if (!recalled.answered) {
+  if (recalled.heard.empty()) {
     co_return Fail(ErrorKind::kInvalid,
                    "the catalog has no settings, and no host answers to say whether they were "
                    "lost. Start the hosts first");
   }
-  NEAP_CO_LET(const bool lost, co_await ShowsLoss(cluster, recalled));
-  if (!lost && recalled.settings == cluster.directory().settings()) co_return {};
+  if (recalled.settings == cluster.directory().settings()) co_return {};
   co_return Fail(ErrorKind::kInvalid,
                  "the catalog has lost the cluster's settings. Run `neap catalog rebuild` first");
 }

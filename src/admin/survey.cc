@@ -1,11 +1,12 @@
 #include "admin/survey.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "admin/catalog_loss.h"
 #include "admin/missed_drops.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
-#include "catalog/layout.h"
 #include "purge/elsewhere.h"
 
 namespace neap::admin {
@@ -118,21 +119,28 @@ Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask) {
   Recalled recalled;
   std::map<NodeName, Recollection> nodes;
   std::vector<catalog::ClusterSettings> copies;
+  const std::vector<NodeName> known = cluster.Names(Role::kHost);
+  std::set<std::pair<NodeName, Address>> asked;
   // More are needed if they have lost their copies, and know only of each other.
-  std::vector<NodeName> unasked = cluster.Names(Role::kHost);
-  const auto enough = [&, known = unasked] {
-    return ask == Ask::kAFew &&
+  const auto enough = [&] {
+    return ask == Ask::kAFew && asked.size() >= kHostsAtOnce &&
            std::ranges::all_of(known, [&](const NodeName& name) { return nodes.contains(name); });
   };
-  for (std::ptrdiff_t many = kHostsAtOnce; !unasked.empty() && !enough(); many *= 2) {
-    const auto first = unasked.end() - std::min(many, std::ssize(unasked));
-    const std::vector<NodeName> hosts(first, unasked.end());
-    unasked.erase(first, unasked.end());
+  for (std::size_t many = kHostsAtOnce; !enough(); many *= 2) {
+    std::vector<NodeName> hosts;
+    const std::vector<NodeName> names = cluster.Names(Role::kHost);
+    for (const NodeName& name : names | std::views::reverse) {
+      if (hosts.size() < many && !recalled.heard.contains(name) &&
+          asked.emplace(name, cluster.nodes().at(name).peer).second) {
+        hosts.push_back(name);
+      }
+    }
+    if (hosts.empty()) break;
     (void)co_await ForEach(hosts.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
       const Result<host::ClusterReport> report =
           co_await cluster.Call(hosts[i], host::DescribeCluster{});
       if (!report) co_return {};
-      recalled.answered = true;
+      recalled.heard.insert(hosts[i]);
       recalled.format = std::max(recalled.format, report->format);
       for (const catalog::Node& node : report->nodes) {
         nodes[node.name].Add(node, hosts[i]);
@@ -143,6 +151,10 @@ Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask) {
       copies.push_back(report->settings);
       co_return {};
     });
+    // A host that was added or moved since the cluster file was written may alone have a change.
+    for (const auto& [name, recollection] : nodes) {
+      if (!recollection.latest->removed) cluster.Learn(*recollection.latest);
+    }
   }
   recalled.settings = cluster.directory().settings();
   if (catalog::ClusterSettings newest = Newest(copies);
@@ -160,24 +172,19 @@ Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask) {
   co_return recalled;
 }
 
-// It may only have registered since the directory was read.
-Task<Result<bool>> ShowsLoss(Cluster& cluster, const Recalled& recalled) {
-  for (const NodeName& name : recalled.forgotten) {
-    NEAP_CO_LET(const auto node, co_await cluster.Persevere([&] {
-      return cluster.catalog().consensus().Get(catalog::layout::NodeKey(name));
-    }));
-    if (!node) co_return true;
-  }
-  co_return false;
-}
-
 Task<Survey> SurveyNodes(Cluster& cluster) {
   Survey survey{.catalog = co_await cluster.Connect()};
+  bool may_be_lost = false;
+  if (survey.catalog) {
+    survey.catalog = (co_await catalog::ReadWholeness(cluster.catalog().consensus()))
+                         .map([&](catalog::Wholeness read) { may_be_lost = MayBeLost(read); });
+  }
   survey.settings = cluster.directory().settings();
-  if (!cluster.directory_complete()) {
-    Recalled recalled = co_await RecallDirectory(cluster);
-    survey.settings = std::move(recalled.settings);
-    survey.forgotten = std::move(recalled.forgotten);
+  Recalled recalled;
+  if (may_be_lost || !survey.catalog || !cluster.directory_complete()) {
+    recalled = co_await RecallDirectory(cluster);
+    survey.settings = recalled.settings;
+    survey.forgotten = recalled.forgotten;
   }
   survey.catalog_knows_every_node = cluster.directory_complete();
   survey.taken = cluster.runtime().WallTime();
@@ -193,6 +200,12 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   for (const HostView& host : survey.hosts) {
     if (host.report) survey.format = std::max(survey.format, host.report->format);
   }
+  if (may_be_lost) {
+    survey.catalog = (co_await FindLoss(cluster, survey, recalled)).map([&](std::string loss) {
+      survey.loss = std::move(loss);
+    });
+  }
+  survey.settings_known = !recalled.heard.empty() || (survey.catalog && survey.loss.empty());
   co_return survey;
 }
 

@@ -41,7 +41,10 @@ enum class Dropped : std::uint8_t { kWillNotDo, kWillDo };
 struct Survey {
   Instant taken{};
   Result<> catalog;  // Whether it could be read.
+  // Empty unless it was lost and has not been rebuilt. A clause about it, and what to do.
+  std::string loss;
   bool catalog_knows_every_node = true;
+  bool settings_known = true;
   std::vector<io::Consensus::Member> catalog_members;
   std::optional<Instant> own_certificate_ends;  // The operator's.
   catalog::ClusterSettings settings;
@@ -75,7 +78,7 @@ Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 [[nodiscard]] Result<> CheckAnyAnswer(const Survey& survey);
 
 struct Recalled : host::ClusterReport {
-  bool answered = false;         // By any host.
+  std::set<NodeName> heard;      // The hosts that answered.
   std::set<NodeName> forgotten;  // As in a survey.
   std::set<NodeName> unaware;    // Hosts that answer, and do not know that they were removed.
 };
@@ -83,11 +86,9 @@ struct Recalled : host::ClusterReport {
 // A few hosts know every node, but may all have missed the same change.
 enum class Ask : std::uint8_t { kAFew, kAll };
 
-// The directory as the hosts remember it. The cluster learns of its nodes.
+// The directory as the hosts remember it. The cluster learns of its nodes, and the hosts among them
+// are asked in their turn.
 Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask = Ask::kAFew);
-
-// Whether the catalog lacks a node that the hosts remember, and so was lost.
-Task<Result<bool>> ShowsLoss(Cluster& cluster, const Recalled& recalled);
 
 // Asks the record's holders.
 Task<DatabaseView> View(Cluster& cluster, catalog::Database record);

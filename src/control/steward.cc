@@ -23,6 +23,8 @@ constexpr Duration kPausePerDatabase = 10ms;
 constexpr Duration kShortestUsagePause = 5s;
 // Sizes swing with flushes and merges, and replicas should not chase them.
 constexpr Duration kBalanceEvery = 10min;
+// A rebuild that has put nothing back for this long has ended.
+constexpr Duration kRebuildPause = 10s;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
@@ -68,6 +70,9 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
   if (record == nullptr) {
     map_.Erase(id);
   } else {
+    if (listed_ && !record->dropped && record->version > catalog::kLeap &&
+        !map_.databases().contains(id))
+      rebuilt_by_ = runtime_.Now() + kRebuildPause;
     map_.Set(*record);
     if (!record->dropped) {
       ids_[record->name] = id;
@@ -249,7 +254,7 @@ Task<> Steward::Work() {
     if (usage_due_ <= runtime_.Now()) co_await GatherUsage();
     FreeSlots();
     busy = co_await Repair();
-    if (!busy) busy = co_await Balance();
+    if (!busy && runtime_.Now() >= rebuilt_by_) busy = co_await Balance();
   }
 }
 

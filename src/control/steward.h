@@ -98,6 +98,7 @@ class Steward {
 
   Uptime usage_due_{};
   Uptime balance_due_{};  // Brought forward when a host comes or goes.
+  Uptime rebuilt_by_{};   // Until then the map may lack most databases.
   // Balancing goes round the databases in order of id, until a whole round finds nothing to do.
   DbId examined_{};
   std::size_t unexamined_ = 0;

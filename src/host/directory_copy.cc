@@ -6,6 +6,7 @@
 #include "base/rare.h"
 #include "catalog/directory.h"
 #include "catalog/layout.h"
+#include "catalog/wholeness.h"
 #include "files/common.h"
 
 namespace neap::host {
@@ -21,6 +22,7 @@ constexpr const char* kOverruled = "overruled/";
 constexpr Duration kSavePause = 5s;
 // A disk that has stalled must not keep the host from learning of its peers, or telling of them.
 constexpr Duration kDiskLimit = 1s;
+constexpr Duration kRereadLimit = 10s;
 
 struct Sealed {
   std::uint64_t checksum = 0;
@@ -29,7 +31,9 @@ struct Sealed {
 
 Task<Result<std::vector<Item>>> Read(io::Disk& disk) {
   std::vector<std::string> paths{kPath};
-  NEAP_CO_LET(std::string file, std::move((co_await disk.ReadFiles(std::move(paths))).front()));
+  Result<std::string> read = std::move((co_await disk.ReadFiles(std::move(paths))).front());
+  if (!read && read.error().kind == ErrorKind::kNotFound) co_return std::vector<Item>{};
+  NEAP_CO_LET(std::string file, std::move(read));
   NEAP_CO_LET(const auto sealed, Decode<Sealed>(Bytes(std::move(file))));
   if (Checksum(sealed.items.view()) != sealed.checksum) {
     co_return Fail(ErrorKind::kDamaged, "the copy of the directory is damaged");
@@ -44,6 +48,10 @@ std::optional<catalog::Node> NodeIn(std::string_view value) {
 catalog::ClusterSettings SettingsIn(std::string_view value) {
   return layout::FromValue<catalog::ClusterSettings>("", value).value_or(
       catalog::ClusterSettings{});
+}
+
+bool IsRecalled(const std::string& key) {
+  return key == layout::kSettings || key.starts_with(layout::kNodes);
 }
 
 std::uint64_t VersionOf(const std::string& key, std::string_view value) {
@@ -66,8 +74,35 @@ std::set<NodeName> Draining(const std::map<std::string, std::string>& values) {
 
 Task<> DirectoryCopy::Load() {
   auto items = co_await io::WithTimeout(runtime_, kDiskLimit, Read(disk_));
-  if (!items) co_return;
-  for (Item& item : *items) values_[std::move(item.key)] = std::move(item.value).value_or("");
+  read_ = items.map([this](std::vector<Item>& read) {
+    for (Item& item : read) values_[std::move(item.key)] = std::move(item.value).value_or("");
+  });
+  tried_.Set(true);
+}
+
+// Until it succeeds, or the catalog is whole, so that no rebuild can need the copy.
+Task<> DirectoryCopy::Reread() {
+  co_await tried_.Get();
+  while (!read_) {
+    if (const auto items = co_await io::WithTimeout(runtime_, kRereadLimit, Read(disk_))) {
+      for (const auto& [key, value] : *items) Merge(key, value.value_or(""));
+      break;
+    }
+    if (co_await catalog::ReadWholeness(consensus_) == catalog::Wholeness::kWhole) break;
+    Rare<"host: a rebuild may need its unread copy of the directory">();
+    co_await io::Sleep(runtime_, kDiskLimit);
+  }
+  read_ = {};
+}
+
+// Takes from a copy that was read late what List would have kept of it.
+void DirectoryCopy::Merge(const std::string& stored_key, const std::string& value) {
+  const std::string key = stored_key.substr(
+      stored_key.starts_with(kOverruled) ? std::string_view(kOverruled).size() : 0);
+  if (!IsRecalled(key)) return;
+  if (!values_.try_emplace(key, value).second &&
+      VersionOf(key, value) > VersionOf(key, Latest(key)))
+    values_[kOverruled + key] = value;
 }
 
 Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
@@ -86,8 +121,7 @@ Task<Result<io::Consensus::Listing>> DirectoryCopy::List() {
   std::set<std::string> listed;
   for (const Item& item : listing.items) listed.insert(item.key);
   for (const auto& [key, value] : values_) {
-    const bool recalled = key == layout::kSettings || key.starts_with(layout::kNodes);
-    if (recalled && !listed.contains(key)) listing.items.push_back({key, value});
+    if (IsRecalled(key) && !listed.contains(key)) listing.items.push_back({key, value});
   }
   if (listing.items.size() > listed.size()) drains_ = Draining(values_);
   // All at once, lest a part of it be saved under its edition.
@@ -146,6 +180,7 @@ void DirectoryCopy::OnChanged(const Item& item) {
 }
 
 Task<> DirectoryCopy::Keep() {
+  co_await Reread();
   while (true) {
     while (!unsaved_) co_await changed_.Wait();
     for (const Uptime due = runtime_.Now() + kSavePause;

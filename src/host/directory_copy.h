@@ -31,6 +31,9 @@ class DirectoryCopy {
   [[nodiscard]] ClusterReport Recall() const;
   [[nodiscard]] std::optional<catalog::Node> Recall(const NodeName& node) const;
 
+  // Fails while the stored copy is unread, and may have what the catalog has lost.
+  [[nodiscard]] Result<> CheckRead() const { return read_; }
+
   // Stores it at once after an operator's change, and a moment after any other. It never returns.
   Task<> Keep();
   // Waits until operators' changes are stored, unless the disk is in trouble.
@@ -38,6 +41,8 @@ class DirectoryCopy {
 
  private:
   Task<> Load();
+  Task<> Reread();
+  void Merge(const std::string& stored_key, const std::string& value);
   void KeepIfOverruled(const std::string& key, const std::string& before, const std::string& after);
   [[nodiscard]] std::string Latest(const std::string& key) const;
 
@@ -45,6 +50,8 @@ class DirectoryCopy {
   io::Disk& disk_;
   io::Consensus& consensus_;
   bool loaded_ = false;
+  Result<> read_ = Fail(ErrorKind::kUnavailable, "it has yet to read its copy of the directory");
+  Promise<bool> tried_;
   std::map<std::string, std::string> values_;
   // Draining when the catalog was last found lost, by an entry that has no version to show it.
   std::set<NodeName> drains_;

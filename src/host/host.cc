@@ -237,6 +237,7 @@ void Host::ServePeers() {
   handlers_.On<DescribeCluster>(
       [this](rpc::Channel&, DescribeCluster) -> Task<Result<ClusterReport>> {
         catalog_.consensus().CheckWatches();
+        NEAP_CO_TRY(directory_copy_.CheckRead());
         co_await directory_copy_.Saved();
         co_return RecallCluster();
       });

@@ -300,5 +300,28 @@ TEST_F(ControllerTest, AnAddedHostGetsItsShareAtAPacedRate) {
   EXPECT_THAT(WantedOn("h3"), testing::AllOf(testing::Ge(28), testing::Le(30)));
 }
 
+// Bug 16.75.
+TEST_F(ControllerTest, ACatalogThatIsHalfRebuiltIsNotTakenForAnUnevenFleet) {
+  AddHosts(3);
+  const std::vector<NodeName> names{"h0", "h1", "h2", "h0", "h1"};
+  std::map<std::string, std::vector<NodeName>> before;
+  for (std::ptrdiff_t i = 0; i < 12; ++i) {
+    const std::vector on(names.begin() + i / 4, names.begin() + i / 4 + 3);
+    const Database record{.id = DbId{world.random().Next()},
+                          .version = catalog::kLeap + 1,
+                          .name = fmt::format("db{}", i),
+                          .wanted = on,
+                          .config = {1, on.front(), on}};
+    before[record.name] = on;
+    ASSERT_TRUE(world.Run(catalog.Create(record)));
+    // A rebuild puts back the nodes too, which begins a round.
+    if (i == 2)
+      ASSERT_TRUE(world.Run(catalog.Register({.name = "w", .role = catalog::Role::kWorker})));
+    world.RunFor(1s);
+  }
+  RunWithReplicasFollowing(1min);
+  for (const Database& record : Databases()) EXPECT_EQ(record.wanted, before[record.name]);
+}
+
 }  // namespace
 }  // namespace neap::control

@@ -108,6 +108,26 @@ def test_the_authority_and_secret_are_replaced_and_no_step_comes_too_soon(deploy
     assert cluster.redis("acme", "host-0").incr("count") == 3
 
 
+def test_no_step_comes_too_soon_while_the_catalog_is_lost(deploy):
+    fleet = deploy(True)
+    rotate = ["credentials", "rotate", "--dir", fleet.site]
+    fleet.cluster.create("acme")
+    neap(*rotate)
+    # Its machine's member of etcd gets the new files, but it does not take them up.
+    fleet.nodes["host-2"].kill()
+    for machine in MACHINES:
+        shutil.copytree(fleet.site / "machines" / machine / "credentials",
+                        fleet.machines / machine / "credentials", dirs_exist_ok=True)
+    members = fleet.cluster.names("etcd")
+    for member in members:
+        fleet.nodes[member].kill()
+        fleet.nodes[member].wait()
+        shutil.rmtree(fleet.configs[member].parent / "data" / member)
+    for member in members:
+        fleet.start(member)
+    wait_until(lambda: "etcd at" not in (why := refusal(*rotate)) and "host-2" in why)
+
+
 def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):
     fleet = deploy(True)
     assert "certificate" not in fleet.doctor()

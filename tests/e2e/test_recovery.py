@@ -1,5 +1,6 @@
 """What an operator does when the cluster cannot safely go on alone."""
 
+import collections
 import shutil
 import signal
 from pathlib import Path
@@ -27,11 +28,26 @@ def test_the_fleet_can_be_seen_with_etcd_down(cluster):
     assert "catalog" in refusal("db", "create", "more", "--cluster", cluster.file)
 
 
+def even_out_primaries(cluster):
+    """Leaves no step for a round of balancing to take, and no database pinned."""
+    while True:
+        placed = {one["name"]: one["replicas"] for one in cluster.json("db", "list")}
+        led = collections.Counter(hosts[0] for hosts in placed.values())
+        steps = [(name, host) for name, hosts in placed.items() for host in hosts
+                 if led[hosts[0]] > led[host] + 1]
+        if not steps:
+            return
+        name, host = steps[0]
+        cluster.run("db", "move", name, "--to", host)
+        cluster.run("db", "set", name, "--unpin")
+
+
 def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
     cluster = start_cluster("--hosts", 4, "--zones", 4, "--interval", "3h")
     cluster.run("db", "create", *(f"db-{i}" for i in range(20)))
     client = cluster.create("acme")
     data = fill(client, 100)
+    even_out_primaries(cluster)
     before = [(one["name"], one["replicas"]) for one in cluster.json("db", "list")]
     with live_writes(client):
         lose_catalog(cluster)

@@ -1,6 +1,7 @@
 // cli/operate/cluster.cc: `neap cluster`, for cluster-wide settings, and `neap catalog rebuild`.
 #include <fmt/format.h>
 
+#include "admin/catalog_loss.h"
 #include "admin/office_hours.h"
 #include "admin/recovery.h"
 #include "admin/strays.h"
@@ -32,7 +33,11 @@ Outcome Describe(const ClusterSettings& settings) {
 }
 
 Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
-  co_return Describe(cluster.directory().settings());
+  if (co_await cluster.Connect() && (co_await cluster.catalog().HasSettings()).value_or(false))
+    co_return Describe(cluster.directory().settings());
+  const admin::Survey survey = co_await admin::SurveyNodes(cluster);
+  NEAP_CO_TRY(admin::CheckSettingsKnown(survey));
+  co_return Describe(survey.settings);
 }
 
 struct SetOptions : OperatingOptions {
@@ -117,6 +122,11 @@ Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& opt
         "back or with --accept-loss.\n",
         Join(rebuilt.unheard));
   }
+  if (!rebuilt.without_directory.empty()) {
+    outcome.text += fmt::format(
+        "The file `directory`, in the first data folder, is damaged or can't be read on {}.\n",
+        Join(rebuilt.without_directory));
+  }
   if (!rebuilt.frozen.empty()) {
     outcome.result =
         Fail(ErrorKind::kUnavailable, "left out {}{}", Count(rebuilt.frozen.size(), "database"),
@@ -130,7 +140,7 @@ Task<Result<Outcome>> Rebuild(admin::Cluster& cluster, const RebuildOptions& opt
 void AddClusterCommands(CLI::App& neap) {
   CLI::App& cluster =
       AddGroup(neap, "cluster", "The replacement delay, and defaults for new databases");
-  AddOperation(cluster, "show", "Show the cluster-wide settings", Show);
+  AddOperation(cluster, "show", "Show the cluster-wide settings", Show, Needs::kNothing);
   auto set = AddOperation(cluster, "set", "Change them; existing databases keep their own", Set);
   AddDuration(set.command, "--replace-after", set.options.replace_after,
               "How long a host may be away and keep its replicas");
@@ -141,8 +151,9 @@ void AddClusterCommands(CLI::App& neap) {
   AddTimeoutFlag(set.command, set.options);
 
   CLI::App& catalog = AddGroup(neap, "catalog", "Recover from the loss of etcd's data");
-  auto rebuild = AddOperation(catalog, "rebuild",
-                              "Fill an empty catalog from the hosts' own records", Rebuild);
+  auto rebuild =
+      AddOperation(catalog, "rebuild", "Fill an empty catalog from the hosts' own records", Rebuild,
+                   Needs::kEtcd);
   // These bring back databases that would stay frozen; there is no figure. They are off since a
   // silent replica may have later writes, and --revive may undo a drop. Turn on --accept-loss when
   // the missing replicas are gone for good, and --revive for a database that you know was neither

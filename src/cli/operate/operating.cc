@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/catalog_loss.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "cli/cluster_file.h"
@@ -13,6 +14,18 @@ namespace {
 
 // Long enough for etcd to elect a leader.
 constexpr Duration kEtcdGrace = 4s;
+
+Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
+  if (needs != Needs::kNothing)
+    NEAP_CO_TRY(co_await cluster.Connect(std::min(kEtcdGrace, cluster.patience())));
+  if (needs == Needs::kCatalog) NEAP_CO_TRY(co_await admin::CheckNotLost(cluster));
+  Result<Outcome> outcome = co_await operation(cluster);
+  // One that can do without the catalog only reads, and would report nonsense.
+  NEAP_CO_TRY(cluster.live());
+  co_return outcome;
+}
+
+}  // namespace
 
 std::vector<catalog::Node> Seeds(const ClusterFile& file) {
   std::vector<catalog::Node> seeds;
@@ -26,17 +39,6 @@ std::vector<catalog::Node> Seeds(const ClusterFile& file) {
   }
   return seeds;
 }
-
-Task<Result<Outcome>> Run(admin::Cluster& cluster, Needs needs, const Operation& operation) {
-  if (needs == Needs::kCatalog)
-    NEAP_CO_TRY(co_await cluster.Connect(std::min(kEtcdGrace, cluster.patience())));
-  Result<Outcome> outcome = co_await operation(cluster);
-  // One that can do without the catalog only reads, and would report nonsense.
-  NEAP_CO_TRY(cluster.live());
-  co_return outcome;
-}
-
-}  // namespace
 
 Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& operation) {
   if (options.cluster_file.empty()) {

@@ -9,6 +9,7 @@
 #include "admin/database_view.h"
 #include "admin/settings.h"
 #include "admin/survey.h"
+#include "cli/cluster_file.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "purge/elsewhere.h"
@@ -30,9 +31,15 @@ struct Outcome {
   Result<> result;
 };
 
-enum class Needs : std::uint8_t { kCatalog, kNothing };
+enum class Needs : std::uint8_t {
+  kCatalog,  // One that was not lost, or has been rebuilt. See admin/catalog_loss.h.
+  kEtcd,     // Even an empty one.
+  kNothing,  // It goes by a survey, which asks the hosts where the catalog can't be believed.
+};
 
 using Operation = std::function<Task<Result<Outcome>>(admin::Cluster&)>;
+
+[[nodiscard]] std::vector<catalog::Node> Seeds(const ClusterFile& file);
 
 // Connects, runs the operation with a progress line, and prints its outcome.
 Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& operation);

@@ -1,4 +1,5 @@
 // cli/operate/pool.cc: `neap pool`.
+#include "admin/catalog_loss.h"
 #include "admin/office_hours.h"
 #include "admin/storing.h"
 #include "admin/survey.h"
@@ -35,7 +36,7 @@ Outcome Describe(const ClusterSettings& settings) {
 
 Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
   const admin::Survey survey = co_await admin::SurveyNodes(cluster);
-  NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
+  NEAP_CO_TRY(admin::CheckSettingsKnown(survey));
   Outcome outcome = Describe(survey.settings);
   Json& workers = outcome.json["workers"] = Json::array();
   Table table({"WORKER", "STATE", "RUNNING", "QUEUED", "REWRITES", "REWRITTEN", "MERGES", "MERGED",

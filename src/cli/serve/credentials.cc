@@ -5,6 +5,7 @@
 
 #include "admin/survey.h"
 #include "cli/commands.h"
+#include "cli/operate/operating.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/site.h"
 #include "os/credentials.h"
@@ -25,27 +26,31 @@ struct CredentialsOptions {
 Task<std::vector<std::string>> FindDeaf(admin::Cluster& cluster) {
   const admin::Survey survey = co_await admin::SurveyNodes(cluster);
   if (!survey.catalog) co_return {"etcd"};
+  const Result<bool> rebuilt = co_await cluster.catalog().WasRebuilt();
+  if (!rebuilt) co_return {"etcd"};
   std::vector<std::string> deaf;
   for (const io::Consensus::Member& member : survey.catalog_members) {
     if (!member.up) deaf.push_back("etcd at " + member.address);
   }
-  for (const admin::HostView& host : survey.hosts) {
-    if (!host.report || !host.report->credentials.ends) deaf.push_back(host.node.name);
-  }
-  for (const admin::WorkerView& worker : survey.workers) {
-    if (!worker.stats || !worker.stats->credentials.ends) deaf.push_back(worker.node.name);
-  }
+  const auto note = [&](const catalog::Node& node, const auto& report) {
+    // Only a catalog that was never lost shows that a node which it lacks has never run.
+    const bool may_run = cluster.directory().Knows(node.name) || *rebuilt || !survey.loss.empty();
+    if (may_run && (!report || !report->credentials.ends)) deaf.push_back(node.name);
+  };
+  for (const admin::HostView& host : survey.hosts) note(host.node, host.report);
+  for (const admin::WorkerView& worker : survey.workers) note(worker.node, worker.stats);
   co_return deaf;
 }
 
 // A node that has the last step's files talks to one that has the next's, and no other does.
-Result<> CheckAllAccept(const fs::path& authority, os::Access access) {
+Result<> CheckAllAccept(const fs::path& authority, const ClusterFile& file) {
   NEAP_LET(const auto trial, os::TemporaryFolder::Create("neap-credentials"));
+  os::Access access = file.access;
   access.credentials = trial.path();
   NEAP_TRY(os::IssueCredentials(authority, access.credentials, {}));
   NEAP_LET(const auto environment, os::Environment::Open(access));
   admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
-                         {});
+                         {.seeds = Seeds(file)});
   const std::vector<std::string> deaf = environment->runtime().Run(FindDeaf(cluster));
   if (deaf.empty()) return {};
   return Fail(ErrorKind::kUnavailable,
@@ -85,7 +90,7 @@ Result<> Rotate(const CredentialsOptions& options) {
   NEAP_LET(const ClusterFile cluster, site.Read());
   NEAP_LET(const os::Rotation step, os::RotationOf(site.authority()));
   NEAP_TRY(os::PrepareNextStep(site.authority(), next));
-  NEAP_TRY(CheckAllAccept(next, cluster.access));
+  NEAP_TRY(CheckAllAccept(next, cluster));
   NEAP_TRY(site.Reissue(cluster, next, options.lifetime));
   NEAP_TRY(os::TakeNextStep(site.authority(), next));
   const auto done = static_cast<std::size_t>(step);
