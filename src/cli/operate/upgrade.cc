@@ -132,7 +132,8 @@ Result<> UpgradeOffline(UpgradeOptions options) {
 
 Result<> Upgrade(const UpgradeOptions& options) {
   if (options.offline) return UpgradeOffline(options);
-  return Operate(options, Needs::kCatalog, [&](admin::Cluster& cluster) -> Task<Result<Outcome>> {
+  const Needs needs = options.finish ? Needs::kCatalog : Needs::kEtcd;
+  return Operate(options, needs, [&](admin::Cluster& cluster) -> Task<Result<Outcome>> {
     if (!options.finish) co_return Describe(admin::UpgradeOf(co_await admin::SurveyNodes(cluster)));
     co_return (co_await admin::FinishUpgrade(cluster, AnswerWith(options.old_expiries)))
         .map(Describe);
