@@ -112,6 +112,11 @@ void Channel::WindDown(const Error& why) {
   BeginWindingDown(why);
 }
 
+void Channel::CancelAnswers() {
+  answers_.Cancel();
+  lasting_answers_.Cancel();
+}
+
 void Channel::BeginWindingDown(const Error& why) {
   winding_down_ = true;
   why_closed_ = why.message;

@@ -105,6 +105,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void Close(const Error& why);
   // Closes it at both ends, except that lasting calls which have been sent go on for a while.
   void WindDown(const Error& why);
+  // Cancels the calls that are being answered. It must not be called by one of them.
+  void CancelAnswers();
   [[nodiscard]] bool closed() const { return stream_ == nullptr || winding_down_; }
   Task<> Closed();
   // Each is called once, from the loop, after the channel closes, unless it is destroyed first.

@@ -2,6 +2,11 @@
 
 namespace neap::rpc {
 
+// An answer that calls back over a detour holds its own channel, which would then outlive this.
+Server::~Server() {
+  for (const auto& [number, channel] : channels_) channel->CancelAnswers();
+}
+
 Result<> Server::Listen(io::Network& network, const Address& address) {
   auto accept = [this](std::unique_ptr<io::Stream> stream) {
     auto channel = std::make_shared<Channel>(runtime_, std::move(stream), &handlers_);

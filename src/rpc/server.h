@@ -13,6 +13,9 @@ namespace neap::rpc {
 class Server {
  public:
   Server(io::Runtime& runtime, const Handlers& handlers) : runtime_(runtime), handlers_(handlers) {}
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
 
   Result<> Listen(io::Network& network, const Address& address);
 

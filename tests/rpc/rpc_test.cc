@@ -88,6 +88,22 @@ class RpcTest : public testing::Test {
   Dialer dialer{a.runtime(), a.network()};
 };
 
+TEST_F(RpcTest, AnAnswerThatHoldsItsOwnChannelStillEndsWithTheServer) {
+  std::weak_ptr<Channel> accepted;
+  service.handlers.On<Unheard>([&](Channel& channel, Unheard) -> Task<Result<Done>> {
+    const std::shared_ptr<Channel> held = channel.shared_from_this();
+    accepted = held;
+    co_await io::Sleep(service.runtime, 1h);
+    co_return Done{};
+  });
+  const std::shared_ptr<Channel> channel = Connect();
+  const auto call = channel->Call(Unheard{}, 1min);
+  world.RunFor(100ms);
+  ASSERT_FALSE(accepted.expired());
+  b.Kill();
+  EXPECT_TRUE(accepted.expired());
+}
+
 TEST_F(RpcTest, OnlyLastingCallsGoOnWhileAChannelWindsDown) {
   const std::shared_ptr<Channel> channel = Connect();
   auto ordinary = channel->Call(Echo{"ordinary", 1s}, 1min);
