@@ -37,7 +37,9 @@ void Turns::Line::Enter() {
   }
   if (of_ == Of::kTenant) {
     const Line* const last = std::exchange(turns_.last_, this);
-    if (last != nullptr && last != this) turns_.shared_until_ = turns_.turn_began_ + kActive;
+    // One that has never had a turn may have the address of one that has gone.
+    const bool another = last != this || turn_ == 0;
+    if (last != nullptr && another) turns_.shared_until_ = turns_.turn_began_ + kActive;
   }
   if (std::exchange(turn_, turns_.turn_) != turns_.turn_ && !resting_) spent_ = 0;
 }

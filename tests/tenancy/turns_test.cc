@@ -40,6 +40,14 @@ class TakingTurns : public ::testing::Test {
   Scope scope_;
 };
 
+TEST_F(TakingTurns, ATenantInThePlaceOfOneThatHasGoneIsAnother) {
+  std::optional<Turns::Line> line;
+  EXPECT_TRUE(line.emplace(turns_).Admit());
+  EXPECT_FALSE(turns_.shared());
+  EXPECT_TRUE(line.emplace(turns_).Admit());
+  EXPECT_TRUE(turns_.shared());
+}
+
 TEST_F(TakingTurns, SlicesAreShortOnlyWhileAnotherTenantIsActive) {
   Turns::Line guests(turns_, Turns::Line::Of::kGuests);
   EXPECT_TRUE(guests.Admit());
