@@ -131,6 +131,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   // A backup reads nothing, so its large files would only push primaries' out of the page cache.
   const io::Lane lane = transfer.kind.large ? io::Lane::kCold : io::Lane::kBulk;
   std::string why = "no other host has it";
+  std::vector<Source> refused;
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
     const Semaphore::Permit slot = co_await AwaitSlot(transfer, source.address);
@@ -145,7 +146,10 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
       why = fmt::format("{}: {}", source.address, pulled.error().message);
       const ErrorKind kind = pulled.error().kind;
       const bool silent = kind == ErrorKind::kUnknown || kind == ErrorKind::kUnavailable;
+      if (!silent) refused.push_back(source);
       if (silent && transfer.supply.patient && source.patience < kLastPatience) {
+        // It may be dead, while one that refused was only starting.
+        std::ranges::move(std::exchange(refused, {}), std::back_inserter(sources));
         sources.push_back({source.address, std::min(2 * source.patience, kLastPatience)});
       }
     } else if (transfer.writer->info() == transfer.info) {

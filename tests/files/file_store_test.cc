@@ -296,6 +296,19 @@ TEST_F(FileStoreTest, ACopyIsFoundSoundWithoutWaitingOutADeadPeer) {
   EXPECT_EQ(a.Read(fetched->value()), "bytes");
 }
 
+TEST_F(FileStoreTest, ASourceThatRefusedIsAskedAgainWhileADeadOneIsWaitedFor) {
+  const WrittenFile written = a.Put("bytes");
+  const FileRef copy = world.Run(b.Fetch(written.info, {"a"})).value();
+  a.machine.runtime().Pause();
+  b.store->ReportDamage(kDb, written.info.id);
+  std::optional<Result<FileRef>> fetched;
+  c.machine.Spawn(Into(fetched, c.Fetch(written.info, {"b", "a"})));
+  world.RunFor(100ms);
+  ASSERT_TRUE(world.Run(b.Fetch(written.info, {})));  // It finds its copy sound after all.
+  ASSERT_TRUE(world.RunUntil([&] { return fetched.has_value(); }, 2s));
+  EXPECT_EQ(c.Read(fetched->value()), "bytes");
+}
+
 TEST_F(FileStoreTest, AFileWhoseCreationOutlastsItsWriterIsRemoved) {
   std::optional<Result<WrittenFile>> written;
   Scope work;
