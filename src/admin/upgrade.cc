@@ -95,7 +95,7 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
                    "the upgrade can't be finished: {}. Start each on version {}, or remove it",
                    DescribeStragglers(upgrade), Version());
   }
-  if (!upgrade.finished()) {
+  if (upgrade.format < Format::kV4) {
     NEAP_CO_TRY(CheckNoStrays(survey));
     NEAP_CO_LET(auto answers, co_await AskAboutDatabases(cluster, Format::kV3, std::move(ask)));
     // From here on no host can go back, so the records may have fields of the new format.
@@ -103,6 +103,8 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
     NEAP_CO_TRY(co_await PutInForce(cluster, std::move(answers)));
     // One may have been cloned or restored meanwhile.
     NEAP_CO_TRY(co_await AskAboutDatabases(cluster, Format::kV3, CheckAnswered));
+  } else if (!upgrade.finished()) {
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
   }
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));

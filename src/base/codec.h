@@ -122,6 +122,9 @@ class Encoder {
     if constexpr (requires { T::kFieldsInV3; }) {
       if (format <= Format::kV3) return T::kFieldsInV3;
     }
+    if constexpr (requires { T::kFieldsInV4; }) {
+      if (format <= Format::kV4) return T::kFieldsInV4;
+    }
     return boost::pfr::tuple_size_v<T>;
   }
 
@@ -136,6 +139,9 @@ class Encoder {
       // on. The simulation checks that there is no other cause.
       if constexpr (requires { T::kFieldsInV3; }) {
         if (fields > T::kFieldsInV3) Rare<"codec: a field of format 4">();
+      }
+      if constexpr (requires { T::kFieldsInV4; }) {
+        if (fields > T::kFieldsInV4) Rare<"codec: a field of format 5">();
       }
       return fields;
     }

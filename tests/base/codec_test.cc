@@ -131,6 +131,23 @@ TEST(Codec, CountsEachFieldOfFormat4ThatItWrites) {
   EXPECT_EQ(rare_count<"codec: a field of format 4">, before + 1);
 }
 
+struct GrownInFormat5 {
+  static constexpr std::size_t kFieldsInV4 = 1;
+  static constexpr bool kAdvisory = true;
+
+  bool flag = false;
+  int latest = 0;
+};
+
+TEST(Codec, CountsEachFieldOfFormat5ThatItWrites) {
+  const std::uint64_t before = rare_count<"codec: a field of format 5">;
+  for (const Format format : {Format::kV3, Format::kV4})
+    EXPECT_EQ(Encode(GrownInFormat5{true, 9}, format), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 5">, before);
+  EXPECT_NE(Encode(GrownInFormat5{true, 9}), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 5">, before + 1);
+}
+
 TEST(Codec, TellsALaterVersionFromDamage) {
   const std::string whole = Encode(Sample());
   EXPECT_EQ(DecodeSound<Earlier>(Bytes(whole)).error().kind, ErrorKind::kTooNew);

@@ -5,8 +5,9 @@
 namespace neap {
 namespace {
 
-TEST(Version, ThisOneReadsTheNewestFormatAndTheLastTheOldestLiveOne) {
+TEST(Version, ThisOneReadsTheNewestFormatAndEachReleaseItsOwn) {
   EXPECT_EQ(NewestFormatOf(Version()), kNewestFormat);
+  EXPECT_EQ(NewestFormatOf("0.4.0"), Format::kV4);
   EXPECT_EQ(NewestFormatOf("0.3.0"), kOldestLiveFormat);
 }
 

@@ -19,7 +19,7 @@ from tools.local_cluster import wait_until
 
 RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release")) / "0.3"
 OLD_VERSION = "0.3.0"
-OLD_FORMAT, NEW_FORMAT = 3, 4
+OLD_FORMAT, NEW_FORMAT = 3, 5
 BUILD = Path(NEAP).parent
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
