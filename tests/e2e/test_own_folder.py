@@ -13,7 +13,7 @@ import redis
 import harness
 from harness import neap, refusal
 from test_serve import all_ready, serving
-from test_upgrade import RELEASE
+from test_upgrade import RELEASES
 from tools.local_cluster import is_running, wait_until
 
 
@@ -158,10 +158,10 @@ def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_clust
 
 def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster, monkeypatch):
     """Its purges would miss those files."""
-    if not (RELEASE / "neap").exists():
+    if not (RELEASES / "0.3" / "neap").exists():
         stop = pytest.fail if os.environ.get("CI") else pytest.skip
         stop("packaging/build-release has not built version 0.3")
-    old, new = str(RELEASE / "neap"), harness.NEAP
+    old, new = str(RELEASES / "0.3" / "neap"), harness.NEAP
     monkeypatch.setattr(harness, "NEAP", old)
     cluster = start_cluster("--hosts", 1, "--replicas", 1)
     client = cluster.create("acme")

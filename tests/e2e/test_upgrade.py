@@ -1,4 +1,4 @@
-"""A running cluster of the last release is upgraded, taken back and upgraded, under load."""
+"""A running cluster of 0.3 or 0.4 is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
@@ -17,9 +17,9 @@ from tools.check.faults.cluster import HOSTS, NODES, WORKERS, Cluster, CommandFa
 from tools.check.faults.network import Loopback
 from tools.local_cluster import wait_until
 
-RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release")) / "0.3"
-OLD_VERSION = "0.3.0"
-OLD_FORMAT, NEW_FORMAT = 3, 5
+RELEASES = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
+OLD_FORMATS = {"0.3": 3, "0.4": 4}
+NEW_FORMAT = 5
 BUILD = Path(NEAP).parent
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
@@ -58,12 +58,17 @@ def purge_and_read(cluster, cold, changed):
         cluster.neap("db", "verify", name)
 
 
+@pytest.fixture(params=OLD_FORMATS)
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def old_cluster(tmp_path, port):
-    if not (RELEASE / "neap").exists():
+def old_cluster(tmp_path, port, release):
+    if not (RELEASES / release / "neap").exists():
         stop = pytest.fail if os.environ.get("CI") else pytest.skip
-        stop(f"packaging/build-release has not built version {OLD_VERSION}")
-    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASE)
+        stop(f"packaging/build-release has not built version {release}")
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASES / release)
     with contextlib.ExitStack() as running:
         for node in NODES:
             cluster.start(node)
@@ -73,7 +78,7 @@ def old_cluster(tmp_path, port):
     cluster.check_logs()
 
 
-def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tmp_path):
     cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
     old, new = cluster.earlier_program, cluster.program
     cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
@@ -90,10 +95,10 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
             for node in first:
                 restart(cluster, node, new)
             purge_and_read(cluster, cold, 0)
-            assert cluster.neap("upgrade")["format"] == OLD_FORMAT
+            assert cluster.neap("upgrade")["format"] == OLD_FORMATS[release]
             waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
             assert waiting == {*HOSTS[3:], WORKERS[1]}
-            with pytest.raises(CommandFailed, match=f"host-3 runs {OLD_VERSION}"):
+            with pytest.raises(CommandFailed, match=f"host-3 runs {release}.0"):
                 cluster.neap("upgrade", "--finish")
 
             for node in first:
