@@ -3,6 +3,7 @@
 #   make            builds build/neap
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
+#   make known-issues   shows the open bugs on real processes, as root; each test is expected to fail
 #   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
 #   make promises   audits real nodes against the saved list of promises, as root; PROMISES='--seed 1'
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
@@ -25,8 +26,9 @@ ESLINT := build/eslint
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 # The other parts' tests run on one thread, where there are no races to find.
 THREADED := --label-regex '^(os|objects)$$'
+THREADED_TARGETS := --target os_test objects_test neap neap-load neap-fleet neap-garbling audit detour later
 
-.PHONY: neap configure demo test faults promises bench lint style tidy package clean
+.PHONY: neap configure demo test known-issues faults promises bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -43,12 +45,18 @@ test: configure
 	@packaging/install-node $(NODE)
 	@packaging/install-seaweedfs $(SEAWEEDFS)
 	@packaging/build-release build/release
-	cmake --build $(BUILD) -j $(JOBS)
+	cmake --build $(BUILD) -j $(JOBS) $(if $(filter tsan,$(PRESET)),$(THREADED_TARGETS))
 	PATH="$(SEAWEEDFS)/bin:$$PATH" \
 	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
 	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
 	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e $(if $(filter release,$(PRESET)),,-m 'not release_only')
+
+# These mostly wait.
+known-issues: neap
+	@$(NEED) test
+	@packaging/build-release build/release
+	NEAP=$(BUILD)/neap $(PYTHON) -m pytest -n $$(( 2 * $(CLUSTERS) )) tests/known_issues
 
 faults: configure
 	@$(NEED) test

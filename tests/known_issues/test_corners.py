@@ -1,0 +1,302 @@
+"""Restarts, migrations and bursts at the worst moment."""
+
+import contextlib
+import json
+import os
+import shutil
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import cluster
+from cluster import alive, files, neap, purge_bound, search
+from open_bugs import open_bug
+from rig import Rig, given, within
+
+TRIGGER = not os.environ.get("CONTROL")
+RELEASES = os.environ.get("NEAP_RELEASE", "build/release")
+EVERY_NODE = -1
+CLOCKS = Path(__file__).with_name("clocks.c").read_text()
+
+
+class Clocked(Rig):
+    """A cluster whose clocks can be set while it runs. Operators' commands are on its machine."""
+
+    def __init__(self, **flags):
+        super().__init__(**flags)
+        self.env = {"LD_PRELOAD": self.scratch + "/clocks.so", "CLOCKS": self.scratch + "/clocks"}
+        subprocess.run(
+            ["gcc", "-w", "-shared", "-fPIC", "-xc", "-", "-o", self.env["LD_PRELOAD"]],
+            input=CLOCKS,
+            text=True,
+            check=True,
+        )
+        with open(self.env["CLOCKS"], "wb") as f:
+            f.write(bytes(24))
+
+    def set_clocks(self, pid, wall_s=0, others_s=0):
+        with open(self.env["CLOCKS"], "r+b") as f:
+            f.write(struct.pack("3q", pid, int(wall_s * 1e9), int(others_s * 1e9)))
+
+    def neap(self, *args, **options):
+        return neap(*args, env={"NEAP_CLUSTER": self.file, **self.env}, **options)
+
+    @contextlib.contextmanager
+    def standing_still(self, host):
+        """Pauses the host, and its clocks too unless this is the control."""
+        self.pause(host)
+        time.sleep(0.02)
+        began = time.monotonic()
+        yield
+        lost = (time.monotonic() - began) * TRIGGER
+        self.set_clocks(self.node(host)["pid"], -lost, -lost)
+        self.resume(host)
+
+
+@contextlib.contextmanager
+def release(version):
+    """Commands run that release meanwhile."""
+    new, old = cluster.binary, os.path.abspath(f"{RELEASES}/{version}/neap")
+    given(os.path.exists(old), f"version {version} is not built")
+    cluster.binary = lambda: old
+    try:
+        yield
+    finally:
+        cluster.binary = new
+
+
+@contextlib.contextmanager
+def begun_by(version, c):
+    with contextlib.ExitStack() as stack:
+        with release(version):
+            stack.enter_context(c)
+            c.create("acme")
+            c.settled("acme")
+        yield c
+
+
+def flip_bit(path, at):
+    with open(path, "r+b") as f:
+        os.pwrite(f.fileno(), bytes([os.pread(f.fileno(), 1, at)[0] ^ 2]), at)
+
+
+@open_bug("12.64")
+def test_purged_through_goes_by_a_fast_clock_that_stood_still():
+    """ "`purged_through` never claims too much" (promises.md). The only machine's clock is 15 s
+    fast for a rewrite and a later delete. It is then paused for 15 s with its clocks standing
+    still, and so is right."""
+    with Clocked(interval="7d") as c:
+        c.set_clocks(EVERY_NODE, wall_s=15)
+        time.sleep(3)
+        secret = c.stored_secret("acme")
+        time.sleep(1)
+        deleted = c.delete("acme", secret)
+        c.pause(*c.names())
+        time.sleep(15.1)
+        c.set_clocks(EVERY_NODE, others_s=-15 * TRIGGER)
+        c.resume(*c.names())
+        time.sleep(8)
+        c.settled("acme")
+        claimed, holders = c.show("acme")["purged_through"] or 0, c.holders(secret)
+        assert claimed < deleted or not holders, (
+            f"with the clock right, purged_through is {claimed - deleted:.0f} s past a delete whose"
+            f" value is on {holders}"
+        )
+
+
+def segment_with(folders, secret):
+    """The one file that has the secret, which is a segment of the log."""
+    paths = set(
+        sum(search([path for folder in folders for path in files(folder)], secret).values(), [])
+    )
+    given(len(paths) == 1 and "/log/" in min(paths), f"the value is in {paths}")
+    return min(paths)
+
+
+def need_no_every_copy(c, secret, *command):
+    done = c.confirmed(
+        *command,
+        "--timeout",
+        "10s",
+        "--receipt",
+        receipt := f"{c.scratch}/receipt-{command[2]}",
+        check=False,
+    )
+    left = sorted(
+        {
+            os.path.relpath(os.path.dirname(path), c.dir)
+            for paths in c.find(secret).values()
+            for path in paths
+        }
+    )
+    assert done.returncode or "every copy" not in done.stdout.lower() or not left, (
+        f"{left} has the value, a receipt was {'' if os.path.exists(receipt) else 'not '}signed,"
+        f" and it says: {done.stdout}"
+    )
+
+
+@open_bug("12.41")
+def test_a_receipt_says_every_copy_beside_a_log_from_before_the_database_left():
+    """A receipt says "every copy" only if "the cluster can know that" (commands.md). A host's log
+    has gone back to before the database moved away, and has a bit flipped. It is set aside for a
+    lone replica of another database."""
+    with Rig(hosts=1, replicas=1, interval="7d") as c:
+        c.create("acme")
+        c.create("bolt")
+        c.plant("bolt")
+        secret, folder = c.plant("acme"), c.folder("host-0")
+        c.neap("db", "move", "bolt", "--to", "host-0", check=False)
+        c.kill("host-0")
+        shutil.copytree(folder, image := c.scratch + "/image")
+        c.up("--hosts", 2)
+        c.neap("db", "move", "acme", "--to", "host-1")
+        c.delete("acme", secret)
+        c.flush("acme")
+        given(not c.holders(secret), "the purge left the value")
+        given(c.show("bolt")["primary"] == "host-0", "bolt has moved")
+        c.kill("host-0")
+        for name in ("log", "checkpoints"):
+            shutil.rmtree(f"{folder}/{name}")
+            shutil.copytree(f"{image}/{name}", f"{folder}/{name}")
+        TRIGGER and flip_bit(segment_with([folder], secret), 0)
+        c.serve("host-0")
+        time.sleep(8)
+        return need_no_every_copy(c, secret, "db", "purge", "acme", "--wait")
+
+
+def need_a_purge_on_time(first, last):
+    """Runs first(c). Once the slice has found its phase, deletes a field just after a rewrite, and
+    runs last(c) 5 s before the next is due."""
+    interval = 15
+    with Rig(workers=6, interval=f"{interval}s") as c:
+        secret = os.urandom(12).hex().encode()
+        c.create("acme")
+        c.ask(
+            "acme",
+            [("HSET", "hash", n, value) for n, value in enumerate([secret] + [b"kept"] * 2000)],
+        )
+        first(c)
+        c.flush("acme")
+
+        def stored():
+            return search(
+                [path for host in c.names("host") for path in files(c.folder(host) + "/files")],
+                [secret],
+            )
+
+        def purged_through():
+            return c.show("acme")["purged_through"] or 0
+
+        for _ in range(8):
+            before = purged_through()
+            given(
+                after := within(
+                    2 * interval,
+                    lambda: (now := purged_through()) > before + 0.3 * interval and now,
+                    pause=0.2,
+                ),
+                "no rewrite came",
+            )
+            if after - before > 0.95 * interval:
+                break
+        c.ask("acme", [("HDEL", "hash", 0)])
+        deleted = time.time()
+        time.sleep(max(0, after + interval - 5 - deleted))
+        given(stored(), "the rewrite came early")
+        last(c)
+        within(60, lambda: not stored(), pause=0.5)
+        took = time.time() - deleted
+        assert took < purge_bound(interval) + 3, (
+            f"a deleted value stayed on disk for {took:.0f} s, where {purge_bound(interval):.0f} s"
+            " is promised"
+        )
+        return f"it went after {took:.0f} s"
+
+
+def add_24_mib(c):
+    c.ask("acme", [("HSET", "hash", f"large-{n}", os.urandom(65536)) for n in range(384)])
+
+
+def slow_workers(c):
+    c.confirmed("pool", "set", "--worker-rate", "1MiB")
+
+
+@open_bug("8.52", every_time=False)
+def test_a_purge_is_late_after_a_burst_on_a_large_hash():
+    """A deleted value leaves every disk within the interval and its lateness (promises.md). The
+    pool is idle, and takes nearly four times the load. Shortly before the deadline the tenant adds
+    24 MiB to a hash."""
+    need_a_purge_on_time(slow_workers, lambda c: TRIGGER and add_24_mib(c))
+
+
+@open_bug("8.52", every_time=False)
+def test_a_purge_is_late_when_the_workers_have_just_slowed_down():
+    """The same, for a hash that has long been that large, if the workers are slowed to that rate
+    shortly before the deadline."""
+    need_a_purge_on_time(add_24_mib, lambda c: TRIGGER and slow_workers(c))
+
+
+@open_bug("12.40")
+def test_restarts_beside_a_log_that_is_set_aside_put_off_a_neighbours_purge_for_ever():
+    """One tenant's damaged checkpoint does not keep another's deleted value on disk past the
+    longest bound, of 1.6 intervals and 5 s, though their host restarts five times in an interval.
+    Every segment can be read."""
+    interval = 25
+    with Rig(hosts=1, replicas=1, interval=f"{interval}s") as c:
+        c.create("bolt")
+        c.fill("bolt", 20)
+        c.flush("bolt")
+        given(
+            len(checkpoints := list(files(c.folder("host-0") + "/checkpoints"))) == 1,
+            "its checkpoint can't be told",
+        )
+        c.create("acme")
+        deleted = c.delete("acme", secret := c.plant("acme"))
+        c.kill("host-0")
+        (TRIGGER and flip_bit(checkpoints[0], 30))
+        while time.time() < deleted + 1.6 * interval + 10:
+            c.kill("host-0")
+            c.serve("host-0")
+            time.sleep(interval / 5)
+        given(c.attempt("acme", "SET", "k", 1) == "OK", "the neighbour does not serve")
+        left = sorted(
+            {
+                os.path.relpath(os.path.dirname(path), c.dir)
+                for paths in c.find(secret).values()
+                for path in paths
+            }
+        )
+        assert not left, (
+            f"{time.time() - deleted:.0f} s after a delete, at an interval of {interval} s, the"
+            f" value is in {left}"
+        )
+
+
+@open_bug("12.44")
+def test_old_hosts_that_were_only_paused_for_a_migration_keep_a_database_from_serving():
+    """Once faults stop, every database serves within 20 s (promises.md). Two hosts of 0.2 are
+    paused while the operator vouches that all have stopped. Any host that exits is started again
+    from the new package, as a service manager would."""
+    with begun_by("0.2", Rig(interval="7d")) as c:
+        c.ask("acme", [("SET", "k", 1)])
+        described = {**json.load(open(c.file)), "credentials": c.dir + "/credentials"}
+        for node in described["nodes"]:  # As on real machines.
+            del node["dir"], node["pid"], node["started"]
+        with open(path := c.scratch + "/real.json", "w") as f:
+            json.dump(described, f)
+        c.pause(*c.names("host"))
+        c.kill("host-0", *c.names("worker"))
+        (TRIGGER or c.kill("host-1", "host-2"))
+        neap("upgrade", "--offline", "--all-stopped", "--cluster", path)
+        c.resume("host-1", "host-2")
+
+        def serves():
+            for host in c.names("host"):
+                alive(c.node(host)["pid"]) or c.serve(host)
+            return c.attempt("acme", "SET", "k", 2, host="host-0") == "OK"
+
+        assert within(30, serves, pause=1), (
+            "30 s after the pause, a write through the new host gets:"
+            f" {c.attempt('acme', 'SET', 'k', 2, host='host-0')}"
+        )

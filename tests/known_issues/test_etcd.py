@@ -1,0 +1,308 @@
+"""etcd's members, its gateway, and certificates."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+import threading
+import time
+
+import cluster
+from cluster import neap
+from open_bugs import open_bug
+from rig import OPEN, Rig, SHORT, given, said, swap, within
+
+CONTROL = bool(os.environ.get("CONTROL"))
+RELEASES = {
+    "0.1": os.environ.get("NEAP_01", "build/release/neap"),
+    "0.2": os.environ.get("NEAP_02", "build/release/0.2/neap"),
+    "0.3": os.environ.get("NEAP_03", "build/release/0.3/neap"),
+    "new": os.environ.get("NEAP") or "build/neap",
+}
+
+
+def use(release):
+    """Commands and nodes that start from now on are of that release."""
+    given(os.path.exists(RELEASES[release]), f"it needs {RELEASES[release]}")
+    os.environ["NEAP"] = RELEASES[release]
+    cluster.binary.cache_clear()
+
+
+class Members(dict):
+    """Members of etcd that are started one by one, as on real machines."""
+
+    def __init__(self, c):
+        self.c = c
+
+    def start(self, name):
+        self[name] = self.c.serve(name, role="etcd")
+
+    def stop(self, name):
+        (process := self.pop(name)).kill()
+        process.wait()
+
+    def status(self):
+        """The line of `neap status` on the catalog. It first starts those that have exited, as
+        systemd would."""
+        for name in [name for name, process in self.items() if process.poll() is not None]:
+            self.start(name)
+        done = self.c.neap("status", check=False)
+        return " ".join(
+            next(
+                (line for line in done.stdout.splitlines() if "Catalog" in line), done.stderr
+            ).split()
+        )
+
+
+@open_bug("20.36")
+def test_etcd_never_begins_if_a_member_restarts_while_the_others_wait():
+    """After etcd has lost everything, one empties the members' folders, starts them all, and
+    rebuilds (deploying.md, etcd). Any process may be restarted meanwhile. Waiting::BeginAfresh
+    keeps a member's random share of the token after that process has gone, and its next start
+    draws another. So two members found two clusters, neither with a quorum, and the third waits
+    for ever."""
+    with Rig(etcd_members=3, workers=0, interval="7d") as c:
+        c.create("acme")
+        c.kill(*c.names("etcd"))
+        for name in c.names("etcd"):
+            shutil.rmtree(c.folder(name))
+        members = Members(c)
+        members.start("etcd-0")
+        members.start("etcd-1")
+        time.sleep(3)
+        if not CONTROL:
+            members.stop("etcd-1")
+        members.start("etcd-2")
+        time.sleep(4)
+        if not CONTROL:
+            members.start("etcd-1")
+
+        def rebuilt():
+            return members.status() and c.neap("catalog", "rebuild", check=False).returncode == 0
+
+        assert within(
+            60, rebuilt
+        ), f"all three members have run for 60 s, and no rebuild works: {members.status()}"
+
+
+@open_bug("20.37")
+def test_an_emptied_member_of_etcd_stays_out_while_another_is_down():
+    """A member that has lost its folder "rejoins as a new member once a majority of the others
+    run" (deploying.md, etcd). Etcd::AdmitMember adds a voter, which etcd refuses unless all of the
+    others run. So it takes the old member out, and is refused for ever."""
+    with Rig(etcd_members=5, workers=0, interval="7d") as c:
+        c.create("acme")
+        c.kill("etcd-0")
+        shutil.rmtree(c.folder("etcd-0"))
+        if not CONTROL:
+            c.kill("etcd-4")
+        members = Members(c)
+        members.start("etcd-0")
+        wanted = f"{5 if CONTROL else 4} of 5 etcd members up"
+        assert within(
+            60, lambda: wanted in members.status()
+        ), f"three of the four others run, and after 60 s: {members.status()}"
+
+
+@open_bug("20.38")
+def test_a_member_of_etcd_whose_disk_was_mounted_late_never_starts_again():
+    """A node may be started before its disk is mounted, and no fault crashes one. Waiting::Join
+    takes the empty mount point for a lost folder, and has the member removed. RunEtcd then takes
+    any folder with a log for the member's own. So back on its disk, etcd panics at each start, and
+    `doctor` only says to start it. It should rejoin, or refuse and say that the folder must be
+    emptied."""
+    with Rig(etcd_members=3, workers=0, interval="7d") as c:
+        c.create("acme")
+        c.kill("etcd-0")
+        members, folder, log = Members(c), c.folder("etcd-0"), c.dir + "/logs/etcd-0.log"
+        if not CONTROL:
+            os.rename(folder, folder + ".disk")
+            members.start("etcd-0")
+            within(30, lambda: "3 of 3 etcd members up" in members.status())
+            members.stop("etcd-0")
+            os.makedirs(folder, exist_ok=True)
+            swap(folder, folder + ".disk")
+        os.truncate(log, 0)
+        members.start("etcd-0")
+        time.sleep(5)
+
+        def serves_or_refuses():
+            refusals = [
+                line for line in open(log) if line.startswith("neap: ") and "empt" in line.lower()
+            ]
+            return refusals or all(
+                "3 of 3 etcd members up" in members.status() and not time.sleep(1) for _ in range(4)
+            )
+
+        assert within(
+            30, serves_or_refuses
+        ), f"after {open(log).read().count('panic: ')} panics: {members.status()}"
+
+
+@open_bug("20.41")
+def test_a_worker_of_03_makes_a_lost_catalog_look_unmigrated():
+    """A catalog that is lost during a rolling upgrade can be rebuilt. A worker of 0.3 that starts
+    on an empty etcd stores the format that its cluster began with. catalog::CheckNotOld believes
+    that, though every host is at format 3. So `catalog rebuild` and all other commands refuse, and
+    a host that restarts exits."""
+    use("0.2")
+    with Rig(workers=1, interval="7d") as c:
+        c.create("acme")
+        c.fill("acme", 10)
+        c.kill(*c.names())
+        use("0.3")
+        c.up()
+        c.settled("acme")
+        c.neap("upgrade", "--finish")
+        use("new")
+        for name in c.names("host"):
+            c.kill(name)
+            c.serve(name)
+            time.sleep(1)
+            c.settled("acme")
+        c.lose_catalog()
+        c.serve("etcd-0", role="etcd")
+        time.sleep(3)
+        if not CONTROL:
+            use("0.3")
+            c.kill("worker-0")
+            c.serve("worker-0", role="worker")
+            time.sleep(2)
+            use("new")
+        done = c.neap("catalog", "rebuild", check=False)
+        assert not done.returncode, "`catalog rebuild` says: " + said(done)
+
+
+def narrow_link(address, bytes_per_s):
+    """The address of a proxy whose replies flow steadily, at that rate for each connection."""
+    host, port = address.rsplit(":", 1)
+    listener = socket.create_server(("127.0.0.1", 0))
+
+    def pump(source, sink, rate):
+        with contextlib.suppress(OSError):
+            while piece := source.recv(8192):
+                sink.sendall(piece)
+                time.sleep(len(piece) / rate)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def accept():
+        while near := listener.accept()[0]:
+            far = socket.create_connection((host, int(port)))
+            for ends in (near, far, 1e12), (far, near, bytes_per_s):
+                threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@open_bug("20.39", every_time=False)
+def test_no_purge_is_confirmed_over_a_link_that_takes_4_s_for_the_catalog():
+    """Etcd may be slow, which should cost only time. Etcd::List asks for 20,000 records at once,
+    and EtcdGateway::Call gives a reply 4 s in all, though it is flowing. Each try starts again, so
+    `db purge --wait` fails whatever its --timeout, and `status` says that nothing can fail over.
+    Here 1,000 databases meet 0.5 Mbit/s, as 24,000 would meet 12."""
+    with Rig(workers=1, interval="7d") as c:
+        c.create(*(f"tenant-{i}" for i in range(1000)))
+        c.fill("tenant-0", 10)
+        file = json.load(open(c.file))
+        file["etcd"] = [
+            "https://" + narrow_link(c.node("etcd-0")["client"], 4e6 if CONTROL else 64e3)
+        ]
+        with open(far := c.dir + "/far.json", "w") as f:
+            json.dump(file, f)
+        done = neap(
+            "db",
+            "purge",
+            "tenant-0",
+            "--wait",
+            "--timeout",
+            "60s",
+            "--cluster",
+            far,
+            check=False,
+            timeout=240,
+        )
+        assert not done.returncode, "`db purge --wait` says: " + " ".join(
+            done.stderr.splitlines()[-1:]
+        )
+
+
+@open_bug("20.40")
+def test_a_new_certificate_is_never_taken_up_after_one_failed_read():
+    """A new certificate applies within seconds, and a disk may give an error now and then.
+    Keyring::Follow notes the files' text before it loads them. If that one load fails, the text
+    never differs again, so nothing is tried until a restart."""
+    c = Rig(hosts=1, replicas=1, workers=0, interval="7d")
+    c.up = lambda *flags, up=c.up, **options: up("--tls", *flags, **options)
+    with c:
+
+        def shown():
+            host, port = c.node("host-0")["client"].rsplit(":", 1)
+            return ssl.get_server_certificate((host, int(port)))
+
+        before, folder = shown(), c.dir + "/credentials"
+        c.pause("host-0")
+        subprocess.run(
+            [
+                "openssl",
+                "req",
+                "-x509",
+                "-newkey",
+                "rsa:2048",
+                "-nodes",
+                "-subj",
+                "/CN=neap.test",
+                "-keyout",
+                folder + "/tenants-key.pem",
+                "-out",
+                folder + "/tenants-cert.pem",
+            ],
+            check=True,
+            capture_output=True,
+        )
+        if not CONTROL:
+            c.break_disk("credentials/secret", OPEN, SHORT, times=1)
+            c.break_disk("credentials/secret", OPEN, times=1)  # The second fails.
+        c.resume("host-0")
+        assert within(
+            20, lambda: shown() != before
+        ), "20 s after one failed read, tenants are still shown the old certificate"
+
+
+@open_bug("20.27")
+def test_version_01_still_runs_a_cluster_that_has_been_migrated():
+    """ "every copy" is said only when known. `upgrade --offline` says that no earlier release can
+    then run the cluster, though deploying.md only says not to. admin::Migrate changes nothing that
+    0.1 reads, so that runs if it is started by mistake before this version has been. It notes no
+    backups, and what it creates is dated after the upgrade."""
+    use("0.1")
+    with Rig(workers=1, interval="7d") as c:
+
+        def back_up_a_secret():
+            secret = c.stored_secret("later")
+            c.neap("db", "backup", "later", "--to", c.scratch + "/backup")
+            c.delete("later", secret)
+
+        c.create("acme")
+        if CONTROL:
+            back_up_a_secret()
+        neap("down", "--dir", c.dir)
+        use("new")
+        neap("upgrade", "--offline", "--dir", c.dir)
+        if not CONTROL:
+            use("0.1")
+            if c.up(check=False).returncode:
+                return "version 0.1 was refused"
+            back_up_a_secret()
+            neap("down", "--dir", c.dir)
+            use("new")
+            neap("upgrade", "--offline", "--dir", c.dir)
+        c.up()
+        words = c.neap("db", "purge", "later", "--wait").stdout
+        assert "every copy" not in words, (
+            "0.1 ran, and its backup has the deleted key. The purge says: " + words
+        )
