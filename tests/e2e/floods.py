@@ -172,6 +172,7 @@ class Neighbour(threading.Thread):
         self.clients = [log_in(cluster, database, host) for host in cluster.names("host")]
         self.leaving = threading.Event()
         self.troubles = []
+        self.wrong_reads = []
         self.rounds = 0
         self.longest_s = 0
 
@@ -197,3 +198,5 @@ class Neighbour(threading.Thread):
             self.longest_s = max(self.longest_s, time.monotonic() - began)
             if (written, read) != (OK, ("$", value)):
                 self.troubles.append(repr((written, read))[:300])
+                if written == OK and read[0] != "-":
+                    self.wrong_reads.append(self.troubles[-1])

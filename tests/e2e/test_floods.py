@@ -73,6 +73,29 @@ def test_floods_of_every_command(bench):
         bench.withstand(invent(command, rng), rng.choice(["host-0", "host-1"]), SECONDS)
 
 
+@pytest.mark.long
+def test_floods_bring_no_wrong_reply_and_no_memory_error(start_cluster):
+    """This one runs under the sanitizers, so it judges neither time nor size."""
+    cluster = Bench(start_cluster("--memory", MEMORY, "--cache", CACHE)).cluster
+    rng = random.Random(SEED)
+    commands = rng.sample(learn_commands(cluster, "greedy", rng), 16)
+    reads = [Flood("large reads", encode("GET", "large:1"), 300, reads=True, repeats=True),
+             Flood("unread ones", encode("GET", "large:1") * 100, 300, reads=False, repeats=True)]
+    for number, flood in enumerate([*reads, *reads[::-1], *(invent(one, rng) for one in commands)]):
+        host = f"host-{number % 2}"
+        stock(cluster, "greedy")
+        with Neighbour(cluster, "quiet") as neighbour, Neighbour(cluster, "greedy") as own:
+            pour(flood, cluster.node(host)["client"], "greedy", 2 * SECONDS)
+        assert not neighbour.wrong_reads, flood.title
+        if flood in reads:  # Another may have deleted what its own tenant wrote.
+            assert not own.wrong_reads, flood.title
+
+    value = NOISE[:15 * MIB]
+    wait_until(lambda: log_in(cluster, "greedy")("SET", "large:1", value) == OK)
+    for host in cluster.names("host"):
+        wait_until(lambda: log_in(cluster, "greedy", host)("GET", "large:1") == ("$", value))
+
+
 def transaction(*commands):
     return b"".join(encode(*command) for command in [["MULTI"], *commands, ["EXEC"]])
 
@@ -91,6 +114,19 @@ def test_the_floods_that_once_stopped_a_host(bench):
     ]:
         for host in ("host-0", "host-1"):
             bench.withstand(flood, host, 4 * SECONDS)
+
+
+@pytest.mark.release_only
+def test_forwarded_floods_on_large_values_that_are_not_cached(bench):
+    """A read that outlived its command would be on nobody's account (16.175)."""
+    stock(bench.cluster, "greedy")
+    bench.cluster.run("db", "purge", "greedy", "--wait")
+    client = log_in(bench.cluster, "greedy")
+    for command in 3 * [["GET", "large:1"], ["RANGE", "large:1", "large:2"]]:
+        for other in 2 * [0, 2, 3, 4, 5]:
+            wait_until(lambda: client("STRLEN", f"large:{other}") == (":", 15 * MIB))
+        flood = Flood(command[0], encode(*command), 2000, reads=True, repeats=False)
+        bench.withstand(flood, "host-1", SECONDS)
 
 
 @pytest.mark.release_only
