@@ -18,6 +18,10 @@ constexpr std::uint64_t kAllocationCost = 32;
 
 constexpr int kInstructionsPerHook = 512;
 
+constexpr std::size_t kLargeBytes = kMostMemoryBytes / 4;
+constexpr int kLeastPausePercent = 103;
+constexpr int kWholeCycle = 0;  // As the size of the collector's step.
+
 Failure RanTooLong() {
   Rare<"redis: a script ran too long">();
   return Fail(ErrorKind::kInvalid,
@@ -106,7 +110,20 @@ void* Sandbox::Allocate(void* self, void* block, std::size_t old_bytes, std::siz
   Sandbox& sandbox = *static_cast<Sandbox*>(self);
   const Shield shield(sandbox);
   if (new_bytes > old_bytes) sandbox.Grow(new_bytes);
-  return sandbox.heap_.Resize(block, old_bytes, new_bytes);
+  const bool was_large = sandbox.memory_bytes() > kLargeBytes;
+  void* const resized = sandbox.heap_.Resize(block, old_bytes, new_bytes);
+  if (was_large || sandbox.memory_bytes() > kLargeBytes) sandbox.PaceCollector();
+  return resized;
+}
+
+// Left alone, Lua lets its memory double before it collects, and then takes its time. So a large
+// state collects all at once, when half of its room is gone. An allocator may not collect, but
+// these calls only set numbers.
+void Sandbox::PaceCollector() {
+  const std::size_t used = std::clamp(memory_bytes(), kLargeBytes, kMostMemoryBytes);
+  const int growth = static_cast<int>(100 * (kMostMemoryBytes - used) / 2 / used);
+  lua_gc(lua_, LUA_GCSETPAUSE, std::clamp(100 + growth, kLeastPausePercent, LUAI_GCPAUSE));
+  lua_gc(lua_, LUA_GCSETSTEPMUL, used > kLargeBytes ? kWholeCycle : LUAI_GCMUL);
 }
 
 void Sandbox::Grow(std::size_t bytes) {

@@ -95,6 +95,7 @@ class Sandbox {
   static void* Allocate(void* self, void* block, std::size_t old_bytes, std::size_t new_bytes);
   static void Hook(lua_State* lua, lua_Debug* event);
   void Grow(std::size_t bytes);
+  void PaceCollector();
   [[nodiscard]] bool OutOfTime() const;
   void Resume();
   void Suspend(Pause why);
