@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "admin/clocks.h"
-#include "admin/missed_drops.h"
+#include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "admin/lost_folders.h"
-#include "admin/missed_drops.h"
+#include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "catalog/overruling.h"
@@ -73,7 +73,7 @@ class Rebuild {
     recalled_ = co_await RecallDirectory(cluster_, Ask::kAll);
     survey_ = co_await SurveyFleet(cluster_);
     NEAP_CO_TRY(survey_.catalog);
-    RecallMissedDrops(recalled_.nodes, survey_);
+    RecallMissedOrders(recalled_.nodes, survey_);
     for (catalog::Node& node : recalled_.nodes) PlanRemoval(node);
     NEAP_CO_TRY(co_await ForEach(survey_.hosts.size(), kAtOnce, [&](std::size_t i) {
       return CheckNotOlderThan(cluster_, survey_.hosts[i]);
@@ -226,9 +226,8 @@ class Rebuild {
 
   Task<Result<>> PutBack(Lost lost) {
     Database record = lost.view->record;
-    // One that is revived must get past the note of its drop.
-    if (const auto note = survey_.missed_drops.find(record.id); note != survey_.missed_drops.end())
-      record.version = note->second;
+    // One that is revived must get past the notes of what it has missed.
+    if (lost.kind != kWhole) record.version = VersionPastNotes(survey_, record);
     record.version += catalog::kLeap;
     EndOverride(record);
     record.former_holders.reset();  // A later record, which was lost, may have had more.
@@ -240,9 +239,9 @@ class Rebuild {
     } else if (lost.kind != kWhole) {
       record.config.primary.clear();
     }
-    NEAP_CO_LET(const auto outcome, co_await cluster_.Persevere(
-                                        [&] { return cluster_.catalog().Create(record, life_); }));
-    if (outcome.record.id == record.id) {
+    NEAP_CO_LET(const Database named,
+                co_await PutBackAndNote(cluster_, survey_, *lost.view, record, life_));
+    if (named.id == record.id) {
       cluster_.Report(fmt::format("put back {} databases", ++rebuilt_.databases));
     } else {
       rebuilt_.frozen.push_back({record.name, kNameTaken, Remedy::kDrop});

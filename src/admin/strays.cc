@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/missed_orders.h"
 #include "admin/sight.h"
 
 namespace neap::admin {
@@ -37,13 +38,20 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 // commit any host may have been given the database, and have gone on with it alone.
 //
 // A witness erases itself only for a drop, or once another has stored a later record.
+//
+// An override goes past the witnesses. The directory has notes of it, but every host that has those
+// may be silent. So a database that does not run also waits for whoever could have been let lead.
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
   if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
   // The note shows only that a drop was ordered. A rebuild that did not see it may have undone
   // that.
-  if (survey_.missed_drops.contains(record.id))
+  if (HasMissed(survey_, record.id, Order::kDropped))
     return {kDisowned, "it was dropped while the hosts that have it were away"};
+  if (HasMissed(survey_, record.id, Order::kOverruled)) {
+    return {kDisowned,
+            "the hosts that have it were overruled by accepting a loss, and it went on elsewhere"};
+  }
   const bool unborn = record.config.in_sync.empty();
   const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
   std::vector<NodeName> missing;
@@ -63,8 +71,17 @@ Verdict Strays::Judge(const DatabaseView& view) const {
     return {kUnborn, fmt::format("its record is from before it had any data, which may be on {}",
                                  fmt::join(unheard_.empty() ? view.away : unheard_, ", "))};
   }
-  if (missing.empty()) return {};
-  return {kUnheard, fmt::format("no record of it from {}", fmt::join(missing, ", "))};
+  if (!missing.empty())
+    return {kUnheard, fmt::format("no record of it from {}", fmt::join(missing, ", "))};
+  std::set<NodeName> heirs;
+  const bool begun = record.accept_loss_on || HasMissed(survey_, record.id, Order::kOverrideBegun);
+  if (begun) heirs.insert(unheard_.begin(), unheard_.end());
+  for (const catalog::Holder& holder : record.holders) {
+    if (view.Unseen(holder.host) && (begun || view.primary() == nullptr)) heirs.insert(holder.host);
+  }
+  if (heirs.empty()) return {};
+  return {kUnheard, fmt::format("if a loss was accepted, it may have gone on from {}",
+                                fmt::join(heirs, ", "))};
 }
 
 bool Strays::SetAside(const DatabaseView& view) const {

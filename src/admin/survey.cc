@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admin/missed_drops.h"
+#include "admin/missed_orders.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
 #include "catalog/layout.h"
@@ -228,7 +228,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
     return std::tie(view.record.name, view.record.created);
   });
-  if (survey.catalog) survey.catalog = co_await ReadMissedDrops(cluster, survey);
+  if (survey.catalog) survey.catalog = co_await ReadMissedOrders(cluster, survey);
   co_await CheckReach(cluster, survey);
   co_return survey;
 }

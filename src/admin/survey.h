@@ -37,6 +37,7 @@ struct WorkerView {
 };
 
 enum class Dropped : std::uint8_t { kWillNotDo, kWillDo };
+enum class Order : std::uint8_t { kDropped, kOverrideBegun, kOverruled };
 
 struct Survey {
   Instant taken{};
@@ -53,8 +54,8 @@ struct Survey {
   // The rest of the catalog's records.
   std::vector<catalog::Database> erased;
   catalog::Marks marks;
-  // Databases whose hosts have a record from before a noted drop. See missed_drops.h.
-  std::map<DbId, std::uint64_t> missed_drops;  // With the note's version.
+  // Databases whose hosts have a record from before a noted order. See missed_orders.h.
+  std::map<std::pair<DbId, Order>, std::uint64_t> missed;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
 };

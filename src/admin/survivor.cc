@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/missed_orders.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "catalog/overruling.h"
 #include "purge/former_folders.h"
 #include "replication/override.h"
 
@@ -104,6 +106,9 @@ class Override {
     NEAP_CO_TRY(StillThere(record));
     if (!given_) NEAP_CO_TRY(CheckNeeded(view));
     if (view.primary() != nullptr) {
+      if (catalog::Overrules(record, shown_))
+        NEAP_CO_TRY(
+            co_await NoteOverruled(cluster_, record.id, shown_.version + catalog::kOverruling));
       if (view.serving() || cluster_.runtime().Now() >= serve_by_) co_return view;
     } else if (!given_ || record.config.primary != survivor_ || record.config.epoch <= *given_) {
       NEAP_CO_TRY(co_await Renew(view));
@@ -147,6 +152,7 @@ class Override {
       *std::ranges::min_element(next.wanted | std::views::reverse, {}, worth) = survivor_;
       next.pinned = next.pinned && next.wanted.front() == record.wanted.front();
     }
+    NEAP_CO_TRY(co_await NoteOverrideBegun(cluster_, record.id, record.version + 1));
     given_ = record.config.epoch;
     NEAP_CO_TRY(co_await cluster_.catalog().Swap(record, std::move(next)));
     co_return {};

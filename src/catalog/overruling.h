@@ -18,6 +18,11 @@ inline void Overrule(Database& record, Instant now) {
   record.config.epoch = std::max(record.config.epoch + kOverruling, time);
 }
 
+// Whether an override lies between two records of a database.
+[[nodiscard]] inline bool Overrules(const Database& later, const Database& earlier) {
+  return later.config.epoch >= earlier.config.epoch + kOverruling;
+}
+
 [[nodiscard]] inline bool WasOverruled(const Database& record) {
   return record.config.epoch >= kOverruling;
 }

@@ -229,6 +229,7 @@ TEST_F(RebuildTest, AcceptingLossOverrulesARecordFromAnEarlierRebuild) {
   rig.ExpectFilled(0, 20, "kept");
 }
 
+// Version 0.4 left no note of an override, and the survivor has since passed the database on.
 TEST_F(RebuildTest, TheReplicasThatALossLeftBehindDoNotOverruleItsSurvivor) {
   Kill({2});
   rig.Fill(0, 20, "given up");
@@ -240,11 +241,14 @@ TEST_F(RebuildTest, TheReplicasThatALossLeftBehindDoNotOverruleItsSurvivor) {
   });
   ASSERT_TRUE(rig.Settle());
   rig.Fill(2, 20, "since");
-  Kill({2, 3});
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-3", "host-4"}; });
+  ASSERT_TRUE(rig.Settle());
+  world.RunFor(10s);
+  Kill({3, 4});
   LoseTheCatalog();
   Start({0, 1});
   Rebuild();
-  Start({2, 3});
+  Start({3, 4});
   world.RunFor(1min);
   EXPECT_THAT(Refusal(RebuildCatalog(Operator(), false)), HasSubstr("Start etcd empty"));
   LoseTheCatalog();
