@@ -22,6 +22,7 @@ A plain `catalog rebuild` put their record back and exited 0. The old password r
 **Cost.** After a loss of the catalog and a restart of a database's hosts, a silent replica that was out of sync now keeps it frozen, until it returns or `--accept-loss` is given. No format changed.
 
 **What is left.** An override by 0.4 has no notes, so only the second rule covers it. If its survivor has passed the database on, the later hosts refuse the catalog when they return, and keep their data.
+A rebuild now refuses that catalog too. It had compared only the records that name a host.
 
 **Why it was missed.** A test told this very story, but asked only that the survivor's data outlast it. `WaysOut` reads only at its end.
 

@@ -29,7 +29,10 @@ Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
   NEAP_CO_LET(const auto replicas,
               co_await cluster.Call(name, host::DescribeReplicas{.with_records = true},
                                     cluster.bulk_limit()));
-  NEAP_CO_LET(const auto records, co_await cluster.catalog().ListHeldBy(name));
+  // An older record may not even name the host.
+  auto listing =
+      host.report->wound_back ? cluster.catalog().List() : cluster.catalog().ListHeldBy(name);
+  NEAP_CO_LET(const auto records, co_await std::move(listing));
   std::map<DbId, std::uint64_t> versions;
   for (const host::ReplicaReport& replica : replicas) {
     if (replica.record) versions[replica.id] = replica.record->version;
