@@ -25,8 +25,7 @@ using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
 constexpr Duration kChunkLimit = 30s;
-// A repeat that would destroy more than this share of the folder's data, or of a family's, asks
-// first.
+// A repeat that would destroy more than this share of a family's data asks first.
 constexpr double kMostUnaskedLoss = 0.5;
 
 std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
@@ -40,36 +39,28 @@ Result<> CheckRestorable(const BackupIndex& index) {
   return engine::CheckManifest(manifest, index.settings.all_families(), manifest.flushed_index);
 }
 
-// Whether a restore would refuse it.
-Task<Result<bool>> IsDamaged(BackupFolder& folder, const BackupIndex& index) {
-  for (const FileInfo& file : engine::Files(index.image.manifest)) {
-    const Result<> sound = co_await folder.Check(file);
-    if (!sound && sound.error().kind == ErrorKind::kDamaged) co_return true;
-    NEAP_CO_TRY(sound);
-  }
-  co_return false;
+Task<Result<BackupLoss>> WorstLoss(Cluster& cluster, BackupFolder& folder,
+                                   const BackupIndex& earlier, const BackupIndex& later) {
+  NEAP_CO_TRY(CheckRestorable(earlier));
+  NEAP_CO_LET(const auto losses, co_await MeasureLoss(cluster, folder, earlier, later));
+  co_return losses.empty() ? BackupLoss{} : std::ranges::max(losses, {}, &BackupLoss::share);
 }
 
-// The folder may have the only copy of what a mistake has deleted since.
+// The folder may have the only copy of what a mistake has deleted since. So may one that is
+// damaged.
 Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const BackupIndex& earlier,
                                 const BackupIndex& later, const AskOperator& ask) {
-  if (!CheckRestorable(earlier) ||
-      engine::Files(earlier.image.manifest) == engine::Files(later.image.manifest))
-    co_return {};
-  const Result<BackupLoss> loss = co_await MeasureLoss(cluster, folder, earlier, later);
-  if (!loss && loss.error().kind == ErrorKind::kDamaged) {
-    NEAP_CO_LET(const bool useless, co_await IsDamaged(folder, earlier));
-    if (useless) co_return {};
-  }
+  if (engine::Files(earlier.image.manifest) == engine::Files(later.image.manifest)) co_return {};
+  const Result<BackupLoss> loss = co_await WorstLoss(cluster, folder, earlier, later);
   if (loss && loss->share() <= kMostUnaskedLoss) co_return {};
   const std::string action =
       loss ? fmt::format(
-                 "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of {} "
-                 "({} of {} entries, {} of {}). To keep it, use another folder",
+                 "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of its "
+                 "family '{}' ({} of {} entries, {} of {}, {} of {} keys). To keep it, use another "
+                 "folder",
                  FormatTime(earlier.image.TimeOfDay()), later.name, 100 * loss->share(),
-                 loss->family.empty() ? "that data" : fmt::format("its family '{}'", loss->family),
-                 loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
-                 FormatSize(loss->held.bytes))
+                 loss->family, loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
+                 FormatSize(loss->held.bytes), loss->lost.keys, loss->held.keys)
            : fmt::format(
                  "destroy the folder's backup of {}, which can't be compared with the new "
                  "one: {}",

@@ -1,9 +1,11 @@
 #include "admin/backup_loss.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "base/codec.h"
+#include "collections/stored_members.h"
 #include "engine/members.h"
 #include "table/merging_cursor.h"
 #include "table/run.h"
@@ -13,34 +15,9 @@ namespace {
 
 constexpr std::size_t kCacheBytes = 16 * kMiB;
 constexpr std::uint64_t kEntriesPerReport = 4096;
-// A family with less of both is not judged by itself: a few locks or jobs would stop every backup.
-constexpr Weight kLeastJudgedAlone{.entries = 1000, .bytes = kMiB};
 
+using collections::Type;
 using Runs = std::vector<std::shared_ptr<table::Run>>;
-using Members = std::map<engine::CollectionId, Weight>;
-
-void operator+=(Weight& sum, Weight more) {
-  sum.entries += more.entries;
-  sum.bytes += more.bytes;
-}
-
-Weight Shrinkage(Weight before, Weight after) {
-  return {before.entries - std::min(before.entries, after.entries),
-          before.bytes - std::min(before.bytes, after.bytes)};
-}
-
-Weight Weigh(const table::Entry& entry) { return {1, entry.key.size() + entry.value.size()}; }
-
-// Members are alive only through their head, so they count as part of it.
-Weight Weigh(const table::Entry& entry, const Members& members) {
-  Weight weight = Weigh(entry);
-  if (!entry.typed) return weight;
-  const Bytes value(nullptr, entry.value);
-  const auto id = Decoder(value).Take<engine::Head>().id;
-  if (const auto found = id ? members.find(*id) : members.end(); found != members.end())
-    weight += found->second;
-  return weight;
-}
 
 // Its own time is the log's, which runs ahead of the keys' once a clock has been set back.
 table::Expiry ExpiredBy(const host::Image& image) {
@@ -137,15 +114,153 @@ class LiveKeys {
   std::optional<table::MergingCursor> cursor_;
 };
 
-Task<Result<Members>> WeighMembers(Reading& reading, const BackupIndex& index) {
-  LiveKeys keys(reading, index.image.manifest, index.settings.hidden_family());
-  Members members;
-  while (true) {
-    NEAP_CO_LET(const table::Entry* entry, co_await keys.Next());
-    if (entry == nullptr) co_return members;
-    if (const auto id = engine::IdOfMember(entry->key)) members[*id] += Weigh(*entry);
+// Calls `visit` with what each backup has under a key, or null, for every key that either has.
+template <class Visit>
+Task<Result<>> Merge(LiveKeys& before, LiveKeys& after, Visit visit) {
+  NEAP_CO_LET(const table::Entry* earlier, co_await before.Next());
+  NEAP_CO_LET(const table::Entry* later, co_await after.Next());
+  while (earlier != nullptr || later != nullptr) {
+    const bool has_earlier = later == nullptr || (earlier != nullptr && earlier->key <= later->key);
+    const bool has_later = earlier == nullptr || (later != nullptr && later->key <= earlier->key);
+    NEAP_CO_TRY(visit(has_earlier ? earlier : nullptr, has_later ? later : nullptr));
+    if (has_earlier) {
+      NEAP_CO_LET(earlier, co_await before.Next());
+    }
+    if (has_later) {
+      NEAP_CO_LET(later, co_await after.Next());
+    }
   }
+  co_return {};
 }
+
+engine::Head HeadOf(const table::Entry& entry) {
+  const Bytes value(nullptr, entry.value);
+  return entry.typed ? Decoder(value).Take<engine::Head>() : engine::Head{};
+}
+
+// One key of the earlier backup, while its entries are matched with the later one's.
+class KeyLoss {
+ public:
+  // It `stays` if the later backup has that key, with that type.
+  KeyLoss(BackupLoss& family, Type type, bool stays)
+      : family_(family), type_(type), stays_(stays) {}
+
+  [[nodiscard]] Type type() const { return type_; }
+
+  // Takes what the backups store under one key. `unpack` visits the entries in either.
+  template <class Unpack>
+  Result<> Add(const table::Entry* earlier, const table::Entry* later, Unpack unpack) {
+    const bool same = earlier != nullptr && later != nullptr && earlier->value == later->value;
+    if (earlier != nullptr) {
+      NEAP_TRY(unpack(*earlier, [&](std::string_view name, std::size_t bytes) {
+        Count(held_, bytes);
+        if (!stays_) Count(lost_, bytes);
+        if (stays_ && !same) earlier_.push_back({Checksum(name), bytes});
+      }));
+    }
+    if (later == nullptr || same) return {};
+    return unpack(*later, [this](std::string_view name, std::size_t bytes) {
+      later_.push_back({Checksum(name), bytes});
+    });
+  }
+
+  // Adds it to its family's loss.
+  void Finish() {
+    std::ranges::sort(earlier_, {}, &Unmatched::name);
+    std::ranges::sort(later_, {}, &Unmatched::name);
+    auto match = later_.begin();
+    for (const auto& [name, bytes] : earlier_) {
+      while (match != later_.end() && match->name < name) ++match;
+      if (match != later_.end() && match->name == name) {
+        lost_.bytes += bytes - std::min(bytes, (match++)->bytes);
+      } else {
+        Count(lost_, bytes);
+      }
+    }
+    lost_.keys = !stays_ || 2 * lost_.entries > held_.entries ? 1 : 0;
+    Sum(family_.held, held_);
+    Sum(family_.lost, lost_);
+  }
+
+ private:
+  struct Unmatched {
+    std::uint64_t name;  // Its checksum.
+    std::uint64_t bytes;
+  };
+
+  static void Sum(Weight& sum, Weight more) {
+    sum = {sum.keys + more.keys, sum.entries + more.entries, sum.bytes + more.bytes};
+  }
+  static void Count(Weight& sum, std::size_t bytes) { Sum(sum, {.entries = 1, .bytes = bytes}); }
+
+  BackupLoss& family_;
+  Type type_;
+  bool stays_;
+  Weight held_{.keys = 1};
+  Weight lost_;
+  std::vector<Unmatched> earlier_;
+  std::vector<Unmatched> later_;
+};
+
+// It is given the tenant's families first, which say whose the hidden family's members are.
+class Comparison {
+ public:
+  Result<> AddKey(BackupLoss& family, const table::Entry* earlier, const table::Entry* later) {
+    if (earlier == nullptr) return {};
+    const engine::Head was = HeadOf(*earlier);
+    if (later != nullptr && HeadOf(*later).type != was.type) later = nullptr;
+    KeyLoss key(family, Type{was.type}, later != nullptr);
+    NEAP_TRY(key.Add(earlier, later, UnpackKey));
+    const auto id = later != nullptr ? HeadOf(*later).id : std::nullopt;
+    if (!was.id && !id) {
+      key.Finish();
+      return {};
+    }
+    large_.push_back(std::move(key));
+    if (was.id) earlier_owners_[*was.id] = &large_.back();
+    if (id) later_owners_[*id] = &large_.back();
+    return {};
+  }
+
+  Result<> AddHidden(const table::Entry* earlier, const table::Entry* later) {
+    KeyLoss* const was = OwnerOf(earlier_owners_, earlier);
+    KeyLoss* const is = OwnerOf(later_owners_, later);
+    if (was == is) return AddMembers(was, earlier, later);
+    NEAP_TRY(AddMembers(was, earlier, nullptr));
+    return AddMembers(is, nullptr, later);
+  }
+
+  void Finish() { std::ranges::for_each(large_, &KeyLoss::Finish); }
+
+ private:
+  using Owners = std::map<engine::CollectionId, KeyLoss*>;
+
+  static KeyLoss* OwnerOf(const Owners& owners, const table::Entry* entry) {
+    const auto id = entry != nullptr ? engine::IdOfMember(entry->key) : std::nullopt;
+    const auto found = id ? owners.find(*id) : owners.end();
+    return found == owners.end() ? nullptr : found->second;
+  }
+
+  static Result<> UnpackKey(const table::Entry& entry, collections::MemberVisitor visit) {
+    if (entry.typed) return collections::VisitMembersInHead(entry.value, visit);
+    visit(entry.key, entry.key.size() + entry.value.size());
+    return {};
+  }
+
+  Result<> AddMembers(KeyLoss* key, const table::Entry* earlier, const table::Entry* later) const {
+    if (key == nullptr) return {};
+    return key->Add(earlier, later,
+                    [&](const table::Entry& entry, collections::MemberVisitor visit) {
+                      return VisitMembersUnderId(key->type(), entry.key.substr(prefix_bytes_),
+                                                 entry.value, visit);
+                    });
+  }
+
+  const std::size_t prefix_bytes_ = engine::PrefixOf({}).size();
+  std::deque<KeyLoss> large_;  // In either backup.
+  Owners earlier_owners_;
+  Owners later_owners_;
+};
 
 }  // namespace
 
@@ -153,40 +268,34 @@ double BackupLoss::share() const {
   const auto ratio = [](std::uint64_t part, std::uint64_t all) {
     return all == 0 ? 0 : static_cast<double>(part) / static_cast<double>(all);
   };
-  return std::max(ratio(lost.entries, held.entries), ratio(lost.bytes, held.bytes));
+  return std::max({ratio(lost.keys, held.keys), ratio(lost.entries, held.entries),
+                   ratio(lost.bytes, held.bytes)});
 }
 
-Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
-                                     const BackupIndex& earlier, const BackupIndex& later) {
+Task<Result<std::vector<BackupLoss>>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
+                                                  const BackupIndex& earlier,
+                                                  const BackupIndex& later) {
   Reading reading{cluster, folder, ExpiredBy(later.image)};
-  NEAP_CO_LET(const Members members_before, co_await WeighMembers(reading, earlier));
-  NEAP_CO_LET(const Members members_after, co_await WeighMembers(reading, later));
-  BackupLoss whole;
-  BackupLoss worst;
-  for (FamilyIndex family = 0; family < earlier.settings.all_families(); ++family) {
-    if (family == earlier.settings.hidden_family()) continue;
-    BackupLoss loss{.family = std::string(earlier.settings.FamilyName(family))};
+  const engine::Settings& settings = earlier.settings;
+  std::vector<BackupLoss> losses;
+  losses.reserve(settings.all_families());  // The comparison refers to them.
+  Comparison comparison;
+  for (FamilyIndex family = 0; family < settings.all_families(); ++family) {
+    if (family == settings.hidden_family()) continue;
+    losses.push_back({.family = std::string(settings.FamilyName(family))});
     LiveKeys before(reading, earlier.image.manifest, family);
     LiveKeys after(reading, later.image.manifest, family);
-    NEAP_CO_LET(const table::Entry* kept, co_await after.Next());
-    while (true) {
-      NEAP_CO_LET(const table::Entry* old, co_await before.Next());
-      if (old == nullptr) break;
-      while (kept != nullptr && kept->key < old->key) {
-        NEAP_CO_LET(kept, co_await after.Next());
-      }
-      const Weight held = Weigh(*old, members_before);
-      const bool stays = kept != nullptr && kept->key == old->key;
-      loss.held += held;
-      loss.lost += Shrinkage(held, stays ? Weigh(*kept, members_after) : Weight{});
-    }
-    whole.held += loss.held;
-    whole.lost += loss.lost;
-    const bool small =
-        loss.held.entries < kLeastJudgedAlone.entries && loss.held.bytes < kLeastJudgedAlone.bytes;
-    if (!small && loss.share() > worst.share()) worst = loss;
+    NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
+      return comparison.AddKey(losses.back(), was, is);
+    }));
   }
-  co_return worst.share() > whole.share() ? worst : whole;
+  LiveKeys before(reading, earlier.image.manifest, settings.hidden_family());
+  LiveKeys after(reading, later.image.manifest, later.settings.hidden_family());
+  NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
+    return comparison.AddHidden(was, is);
+  }));
+  comparison.Finish();
+  co_return losses;
 }
 
 }  // namespace neap::admin

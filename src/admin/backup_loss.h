@@ -1,35 +1,42 @@
 // admin/backup_loss.h: how much of a folder's backup the one that is to replace it lacks.
 //
-// Sizes of files say nothing of that: deleted keys stay in them until a rewrite, and new keys can
-// take the place of lost ones. So both backups are read, key by key.
+// Totals say nothing of that: deleted keys stay in files until a rewrite, and new data can take the
+// place of what was lost. So both backups are read, and there is one rule. An *entry* is a string,
+// or a member of a collection. It is kept only if the later backup has one of the same family, key,
+// type and name, and then its bytes are kept up to that one's size.
 #pragma once
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "admin/backup_folder.h"
 #include "admin/cluster.h"
 
 namespace neap::admin {
 
-// A large collection counts with all of the entries that its members take.
 struct Weight {
+  std::uint64_t keys = 0;  // A key is lost if most of its entries are, or if it is gone.
   std::uint64_t entries = 0;
-  std::uint64_t bytes = 0;  // Of keys and values, uncompressed.
+  std::uint64_t bytes = 0;  // Of the entries' names and values, uncompressed.
+
+  bool operator==(const Weight&) const = default;
 };
 
 struct BackupLoss {
-  // By the measure that gives more. From 0 to 1.
+  // By the measure that gives most. From 0 to 1.
   [[nodiscard]] double share() const;
 
-  std::string family;  // Empty for the whole database.
-  Weight held;         // By the earlier backup, less what has expired since.
-  Weight lost;         // Of that: keys that are gone, and what the others have shrunk by.
+  std::string family;
+  Weight held;  // By the earlier backup, less what has expired since.
+  Weight lost;
 };
 
-// That of the whole database, or of one family that is not small if its share is greater. The
-// folder has the files of both. kDamaged if one of them is missing or can't be read.
-Task<Result<BackupLoss>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
-                                     const BackupIndex& earlier, const BackupIndex& later);
+// One for each family of the earlier backup. The folder has the files of both. kDamaged if one of
+// them is missing or can't be read. It takes memory for each large collection, and for each member
+// of one that is not stored as it was.
+Task<Result<std::vector<BackupLoss>>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
+                                                  const BackupIndex& earlier,
+                                                  const BackupIndex& later);
 
 }  // namespace neap::admin

@@ -3,15 +3,11 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "collections/stored_members.h"
 
 namespace neap::collections {
 namespace {
 
-constexpr char kIndexMark = 'i';
-constexpr char kPageMark = 'p';
-
-// Of a page's number and of a hash. JavaScript clients keep a cursor in a double.
-constexpr std::size_t kNumberBytes = 6;
 constexpr int kSpareBits = 64 - (8 * kNumberBytes);
 
 // Lua writes a number with 14 significant digits, and a hash may have 15.

@@ -4,10 +4,11 @@
 #include <bit>
 #include <boost/endian/conversion.hpp>
 
+#include "collections/stored_members.h"
+
 namespace neap::collections {
 namespace {
 
-constexpr std::size_t kScoreBytes = sizeof(double);
 constexpr std::uint64_t kMendedAtOnce = 256;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
 

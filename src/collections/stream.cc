@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "collections/stored_members.h"
+
 namespace neap::collections {
 namespace {
 
@@ -13,7 +15,6 @@ constexpr char kConsumerMark = 'c';
 constexpr char kOwnedMark = 'o';
 constexpr char kPendingMark = 'p';
 // The summary changes with each new entry, and so mostly shares its page.
-constexpr char kEntryMark = 'e';
 constexpr std::string_view kSummaryKey = "s";
 
 constexpr std::size_t kIdBytes = 2 * sizeof(std::uint64_t);

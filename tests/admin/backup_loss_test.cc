@@ -77,7 +77,7 @@ TEST_F(RepeatedBackup, CountsTheMembersOfACollectionWithItsKey) {
   EXPECT_THAT(Refusal(), HasSubstr("has since lost"));
 }
 
-TEST_F(RepeatedBackup, JudgesAFamilyByItselfUnlessItIsSmall) {
+TEST_F(RepeatedBackup, JudgesEachFamilyByItselfHoweverSmall) {
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"accounts", "locks"}}));
   const auto in = [&](const std::string& family, const std::string& statement) {
     const auto names = rig.Record().settings.families;
@@ -85,13 +85,14 @@ TEST_F(RepeatedBackup, JudgesAFamilyByItselfUnlessItIsSmall) {
     return fmt::format("redis.call('SELECT', {}) {}", number, statement);
   };
   Set(1, 5000);
-  Each(1, 1000, in("accounts", "redis.call('SET', i, i)"));
-  Each(1, 999, in("locks", "redis.call('SET', i, i)"));
+  Each(1, 3, in("accounts", "redis.call('SET', i, i)"));
+  Each(1, 9, in("locks", "redis.call('SET', i, i, 'EX', 30)"));
   ASSERT_EQ(Refusal(), "");
   Each(1, 1, in("locks", "redis.call('FLUSHDB')"));
+  rig.world().RunFor(1min);
   EXPECT_EQ(Refusal(), "");
   Each(1, 1, in("accounts", "redis.call('FLUSHDB')"));
-  EXPECT_THAT(Refusal(), HasSubstr("lost 100% of its family 'accounts' (1000 of 1000 entries"));
+  EXPECT_THAT(Refusal(), HasSubstr("lost 100% of its family 'accounts' (3 of 3 entries"));
 }
 
 TEST_F(RepeatedBackup, IsDatedByTheOneThatItsFolderHolds) {
@@ -136,13 +137,21 @@ TEST_F(RepeatedBackup, CountsKeysThatWillExpireThoughTheOnlyClockWasOnceFast) {
             rig.world().WallTime());
 }
 
-TEST_F(RepeatedBackup, ReplacesOneThatCouldNotBeRestored) {
+TEST_F(RepeatedBackup, AsksAboutOneThatCannotBeCompared) {
   Set(1, 100);
   ASSERT_EQ(Refusal(), "");
   rig.Must(rig.desk().disk().Remove("files/" + Files().front()));
   ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
   rig.Must(PurgeDatabase(rig.admin(), "acme", true));
-  EXPECT_EQ(Refusal(), "");
+  EXPECT_THAT(Refusal(), HasSubstr("can't be compared"));
+}
+
+TEST_F(RepeatedBackup, NewMembersMakeUpForNoneThatAreLost) {
+  Each(1, 2000, "redis.call('HSET', 'orders', 'old' .. i, redis.sha1hex(i))");
+  ASSERT_EQ(Refusal(), "");
+  ASSERT_EQ(rig.Do(0, {"FLUSHALL"}), "OK");
+  Each(1, 2000, "redis.call('HSET', 'orders', 'new' .. i, redis.sha1hex(i))");
+  EXPECT_THAT(Refusal(), HasSubstr("2000 of 2000 entries"));
 }
 
 }  // namespace

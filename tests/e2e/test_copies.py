@@ -83,7 +83,7 @@ def test_the_backup_after_a_mistake_needs_a_yes(shared_cluster, tmp_path):
     shared_cluster.run("db", "backup", "mistaken", "--to", tmp_path)
     client.flushall()
     said = refusal("db", "backup", "mistaken", "--to", tmp_path, "--cluster", shared_cluster.file)
-    assert "lost 100% of that data (2000 of 2000 entries" in said and "--yes" in said
+    assert "lost 100% of its family 'default' (2000 of 2000 entries" in said and "--yes" in said
     shared_cluster.run("db", "restore", "mistaken-back", "--from", tmp_path)
     assert holds(shared_cluster.redis("mistaken-back"), data)
     shared_cluster.run("db", "backup", "mistaken", "--to", tmp_path, "--yes")
