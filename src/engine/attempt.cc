@@ -592,6 +592,7 @@ Result<> Attempt::CheckAlive() const {
   if (lag_ < 0s && last_expired_ > ToExpiry(journal.KeyNow())) {
     return Fail(ErrorKind::kUnavailable, "the database went back to its clock during the command");
   }
+  if (series_.upkeep) return {};
   if (lag_ <= kUnnoticedLag || first_to_expire_ > ToExpiry(now_ + lag_ - kUnnoticedLag)) return {};
   Rare<"engine: a key may have expired while clocks disagree">();
   return ClocksDiffer("tell whether a key has expired", lag_);

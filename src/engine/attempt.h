@@ -33,6 +33,7 @@ class Attempt final : public Transaction, public internal::Linked {
   // What all the attempts at one transaction share.
   struct Series {
     bool writes = false;
+    bool upkeep = false;  // It answers no client, so a key that may have expired counts as alive.
     std::optional<Uptime> giving_way_since;
     bool has_given_way = false;
     Hold hold = Hold::kNobody;  // Of the present one.

@@ -233,6 +233,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   using enum Verdict::Step;
   Turn turn(context);
   Attempt::Series series{.writes = intent.writes,
+                         .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
   for (bool first = true;; first = false) {
     if (series.hold == Hold::kNobody) turn.Give();
