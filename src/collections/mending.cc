@@ -9,6 +9,7 @@
 #include "collections/stream.h"
 #include "collections/table.h"
 #include "engine/chore_meter.h"
+#include "engine/id_walk.h"
 
 namespace neap::collections {
 namespace {
@@ -47,7 +48,7 @@ class Mender {
       type_ = value ? TypeOf(*value) : Type::kString;
       co_return {};
     };
-    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_}, look));
+    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_, .upkeep = true}, look));
     NEAP_CO_TRY(co_await Mend(type_));
     co_return type_ != Type::kString;
   }
@@ -159,16 +160,15 @@ class Round {
 
   // A head may have been renamed to where the search had already been.
   Task<Result<>> ByMembers() {
-    for (engine::KeyRange rest = engine::AllMembers(); !rest.empty();) {
-      NEAP_CO_LET(const engine::Page page, co_await Scan(hidden_, rest, 1));
-      const auto id =
-          page.items.empty() ? std::nullopt : engine::IdOfMember(page.items[0].key.view());
-      if (id) NEAP_CO_TRY(co_await MendOnce(*id, {}));
-      const std::optional<std::string> next = id ? engine::MembersOf(*id).end : page.next;
-      if (!next) break;
-      rest.start = *next;
+    for (engine::IdWalk walk(engine::AllMembers(), std::bind_front(&Round::FirstMember, this));;) {
+      NEAP_CO_LET(const std::optional<engine::CollectionId> id, co_await walk.Next());
+      if (!id) co_return {};
+      NEAP_CO_TRY(co_await MendOnce(*id, {}));
     }
-    co_return {};
+  }
+
+  Task<Result<engine::Page>> FirstMember(engine::KeyRange range) {
+    return Scan(hidden_, std::move(range), 1);
   }
 
   Task<Result<>> MendOnce(engine::CollectionId id, Name name) {
@@ -188,7 +188,7 @@ class Round {
           page, co_await transaction.Scan(family, range, limit, engine::Contents::kKeysAndValues));
       co_return {};
     };
-    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_}, scan));
+    NEAP_CO_TRY(co_await engine_.Transact({.meter = &meter_, .upkeep = true}, scan));
     co_return page;
   }
 

@@ -13,6 +13,7 @@ namespace {
 // Writers wait for a transaction that is run again, so each is short.
 constexpr std::size_t kIdsAtOnce = 16;
 constexpr std::size_t kVisitsAtOnce = 256;
+constexpr std::size_t kVisitCost = kOperationCost / 8;
 
 // The id that a value would name if it were a head.
 std::optional<CollectionId> IdNamedBy(const Bytes& value) {
@@ -28,77 +29,67 @@ Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
   if (memtables_.behind()) co_await memtables_.CaughtUp();
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
-    if (memtable) NEAP_CO_TRY(co_await ReapUnflushed(memtable));
+    if (!memtable) continue;
+    const auto scan = [&](KeyRange range) { return ScanUnflushed(*memtable, std::move(range)); };
+    NEAP_CO_TRY(co_await JudgeAll(IdWalk(AllMembers(), scan)));
   }
   for (const SliceRef& slice : slices) {
     if (slice->gone) continue;
     NEAP_CO_TRY(co_await OpenAll(slice->runs));
     const std::string least(LeastKey(slice->runs).value_or(""));
-    NEAP_CO_LET(Place place, co_await tree_.Locate(slice->family, least));
+    NEAP_CO_LET(const Place place, co_await tree_.Locate(slice->family, least));
     if (place.slice != slice && !slice->gone) {
       co_return Fail(ErrorKind::kUnavailable, "a slice's bounds changed as its rewrite began");
     }
-    NEAP_CO_TRY(co_await ReapWithin(std::move(place.bounds)));
+    NEAP_CO_TRY(co_await JudgeAll(Walk(place.bounds)));
   }
   if (!ownerless_.empty()) NEAP_CO_TRY(co_await Reunite());
   co_return began;
 }
 
-Task<Result<>> Orphans::ReapUnflushed(std::shared_ptr<Memtable> memtable) {
+Task<Result<>> Orphans::JudgeAll(IdWalk walk) {
+  for (Ids ids;;) {
+    NEAP_CO_LET(const std::optional<CollectionId> id, co_await walk.Next());
+    if (!id) co_return co_await Judge(std::move(ids));
+    ids.insert(*id);
+    if (ids.size() == kIdsAtOnce) NEAP_CO_TRY(co_await Judge(std::exchange(ids, {})));
+  }
+}
+
+Task<Result<Page>> Orphans::ScanUnflushed(const Memtable& memtable, KeyRange range) {
   const FamilyIndex family = context_.settings.hidden_family();
-  const auto yield = [this] { return io::Yield(context_.shared.runtime); };
-  Ids ids;
-  const auto is_value = [](const Excerpt::Item& item) { return !EntryOf(item.write).tombstone; };
-  for (KeyRange rest = AllMembers(); memtable->keys(family) != nullptr && !rest.empty();) {
-    co_await memtable->Order(family, yield);
-    const Excerpt cut = memtable->keys(family)->Cut(rest, {.values = 1, .visits = kVisitsAtOnce});
-    const auto value = std::ranges::find_if(cut.items, is_value);
-    std::optional<std::string> next = cut.stop;
-    if (const auto id =
-            value == cut.items.end() ? std::nullopt : IdOfMember(EntryOf(value->write).key)) {
-      ids.insert(*id);
-      next = MembersOf(*id).end;
-    } else {
-      co_await yield();
-    }
-    if (!next) break;
-    rest.start = *std::move(next);
-    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
+  Meter& meter = context_.chores;
+  if (memtable.keys(family) == nullptr) co_return Page{};
+  if (meter.MustRest()) co_await meter.Rest();
+  co_await memtable.Order(family, [&meter] { return meter.Rest(); });
+  const Excerpt cut = memtable.keys(family)->Cut(range, {.values = 1, .visits = kVisitsAtOnce});
+  const auto value = std::ranges::find_if(
+      cut.items, [](const Excerpt::Item& item) { return !EntryOf(item.write).tombstone; });
+  Page page{.next = cut.stop};
+  if (value != cut.items.end()) {
+    page.items.push_back({.key = Bytes(std::string(EntryOf(value->write).key))});
   }
-  co_return co_await Judge(ids, 1);
+  const std::size_t visits = page.items.empty() && cut.stop ? kVisitsAtOnce : cut.items.size();
+  meter.Spend((visits + cut.deleted.size()) * kVisitCost);
+  co_return page;
 }
 
-// It steps from id to id, so a live collection of any size costs one look.
-Task<Result<>> Orphans::ReapWithin(KeyRange range) {
-  const KeyRange all = AllMembers();
-  range.start = std::max(range.start, all.start);
-  range.end = range.end ? std::min(range.end, all.end) : all.end;
-  Ids ids;
-  for (;;) {
-    NEAP_CO_LET(const std::optional<std::string> key, co_await FirstMember(range));
-    if (!key) co_return co_await Judge(ids, 1);
-    const std::optional<CollectionId> id = IdOfMember(*key);
-    if (id) ids.insert(*id);
-    range.start = id ? *MembersOf(*id).end : *key + '\0';
-    NEAP_CO_TRY(co_await Judge(ids, kIdsAtOnce));
-  }
+Task<Result<Page>> Orphans::ScanMembers(KeyRange range) {
+  Page page;
+  NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(page,
+                co_await transaction.Scan(transaction.hidden_family(), range, 1, Contents::kKeys));
+    co_return {};
+  }));
+  co_return page;
 }
 
-Task<Result<std::optional<std::string>>> Orphans::FirstMember(KeyRange range) {
-  for (Page page{.next = range.start}; page.next;) {
-    range.start = *std::move(page.next);
-    NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-      NEAP_CO_LET(
-          page, co_await transaction.Scan(transaction.hidden_family(), range, 1, Contents::kKeys));
-      co_return {};
-    }));
-    if (!page.items.empty()) co_return std::string(page.items[0].key.view());
-  }
-  co_return std::nullopt;
+IdWalk Orphans::Walk(const KeyRange& range) {
+  return {range, std::bind_front(&Orphans::ScanMembers, this)};
 }
 
-Task<Result<>> Orphans::Judge(Ids& ids, std::size_t at_least) {
-  if (ids.size() < at_least) co_return {};
+Task<Result<>> Orphans::Judge(Ids ids) {
+  if (ids.empty()) co_return {};
   Ids unknown;
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
     unknown.clear();
@@ -111,13 +102,12 @@ Task<Result<>> Orphans::Judge(Ids& ids, std::size_t at_least) {
     }
     co_return {};
   }));
-  ids.clear();
   // As a rule the whole collection has been deleted since its member was seen.
   for (const CollectionId id : unknown) {
-    NEAP_CO_LET(const auto member, co_await FirstMember(MembersOf(id)));
-    if (member) ownerless_.insert(id);
+    IdWalk members = Walk(MembersOf(id));
+    NEAP_CO_LET(const std::optional<CollectionId> left, co_await members.Next());
+    if (left) ownerless_.insert(id);
   }
-  co_await io::Yield(context_.shared.runtime);
   co_return {};
 }
 

@@ -16,6 +16,7 @@
 
 #include "engine/context.h"
 #include "engine/engine.h"
+#include "engine/id_walk.h"
 #include "engine/members.h"
 #include "engine/memtable.h"
 #include "engine/tree.h"
@@ -40,14 +41,15 @@ class Orphans {
   using Ids = std::set<CollectionId>;
   using Name = std::pair<FamilyIndex, std::string>;
 
-  Task<Result<>> ReapUnflushed(std::shared_ptr<Memtable> memtable);
-  Task<Result<>> ReapWithin(KeyRange range);
-  // Judges them in one transaction, once there are `at_least`, and forgets them.
-  Task<Result<>> Judge(Ids& ids, std::size_t at_least);
+  Task<Result<>> JudgeAll(IdWalk walk);
+  // In one transaction.
+  Task<Result<>> Judge(Ids ids);
   // Absent if the id has no first entry.
   Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
-  // The first live key of the hidden family in the range.
-  Task<Result<std::optional<std::string>>> FirstMember(KeyRange range);
+  [[nodiscard]] IdWalk Walk(const KeyRange& range);
+  // These two are an IdWalk::Scan.
+  Task<Result<Page>> ScanMembers(KeyRange range);
+  Task<Result<Page>> ScanUnflushed(const Memtable& memtable, KeyRange range);
   // Gives each ownerless id its first entry back, or deletes its members if no head names it.
   Task<Result<>> Reunite();
   Task<Result<std::map<CollectionId, Name>>> FindHeads(const Ids& ids);

@@ -106,7 +106,69 @@ TEST_P(OrphansTest, GiveTheirSpaceBackLongBeforeTheInterval) {
   EXPECT_FALSE(InManifest("secret-member"));
 }
 
+TEST_P(OrphansTest, ArePurgedBesideACollectionThatHasExpiredByOneClockOfTwo) {
+  CreateThree();
+  ASSERT_TRUE(rig_.Write(db_, [](Transaction& transaction) {
+    PutHead(transaction, "before", CollectionId{1}, ToExpiry(transaction.now()) + 30min);
+  }));
+  rig_.Flush(db_);
+  End();
+  rig_.copy(db_).lag = 1h;
+  rig_.world.RunFor(kInterval + kInterval / 20);
+  EXPECT_THAT(rig_.host().disk().Search("secret-member"), testing::IsEmpty());
+  EXPECT_FALSE(rig_.Get(db_, "before")) << "a tenant is still told that nobody knows";
+  rig_.copy(db_).lag = 0s;
+  EXPECT_EQ(CountMembers(CollectionId{1}), 1 + kMembers);
+}
+
 INSTANTIATE_TEST_SUITE_P(Engine, OrphansTest, testing::ValuesIn(kEndings));
+
+// Ids grow, so new collections lie ahead of the search. More come in each turn than it can judge.
+TEST(SearchForOrphans, DoesNotRunAfterNewCollections) {
+  constexpr std::uint64_t kAtOnce = 1000;
+  constexpr std::uint64_t kMost = 60 * kAtOnce;
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 24h});
+  rig.host().disk().conditions().cache_hit_chance = 1;
+  std::uint64_t made = 0;
+  // The first of them is an orphan.
+  const auto make = [&](Transaction& transaction) {
+    for (std::uint64_t id = made; id < made + kAtOnce; ++id) {
+      const std::string key = std::to_string(id);
+      if (id > made) PutHead(transaction, key, CollectionId{id});
+      transaction.Put(1, PrefixOf(CollectionId{id}), Encode(Owner{0, key}), {});
+    }
+    made += kAtOnce;
+  };
+  ASSERT_TRUE(rig.Write(db, make));
+  rig.Flush(db);
+  ASSERT_TRUE(rig.Write(db, make));
+
+  // It begins with what is unflushed.
+  db.settings.purge_before = rig.world.WallTime();
+  rig.engine(db).OnSettings();
+  ASSERT_TRUE(rig.world.RunUntil([&db, last = db.last.index] {
+    return db.last.index > last && !db.entries.empty() && !db.entries.back().writes.empty();
+  }));
+  bool stored_orphan_is_left = true;
+  const auto look_and_make = [&](Transaction& transaction) -> Task<Result<>> {
+    const std::string first = PrefixOf(CollectionId{0});
+    NEAP_CO_LET(const auto entry, co_await transaction.Get(1, first));
+    stored_orphan_is_left = entry.has_value();
+    make(transaction);
+    co_return {};
+  };
+  const auto race = [&]() -> Task<Result<>> {
+    while (stored_orphan_is_left && made < kMost) {
+      NEAP_CO_TRY(co_await rig.engine(db).Transact({}, look_and_make));
+      co_await io::Yield(rig.shared().runtime);
+    }
+    co_return {};
+  };
+  ASSERT_TRUE(rig.world.Run(race()));
+  EXPECT_FALSE(stored_orphan_is_left);
+  EXPECT_GT(made, 4 * kAtOnce) << "there was no race";
+}
 
 }  // namespace
 }  // namespace neap::engine

@@ -43,6 +43,7 @@ class OneCopy final : public Journal {
   Task<> Committed(LogIndex index);
 
   [[nodiscard]] Instant Now() override;
+  [[nodiscard]] Duration Lag() override { return lag; }
   [[nodiscard]] Instant logged_time() const override { return stored_.time; }
   [[nodiscard]] Mark last() const override { return stored_.last; }
   [[nodiscard]] LogIndex committed() const override { return stored_.committed; }
@@ -53,6 +54,7 @@ class OneCopy final : public Journal {
   // No edit is logged while the permit lives.
   Task<Semaphore::Permit> HoldEdits() { return lock_.Acquire(); }
 
+  Duration lag{};
   double commit_failure_chance = 0;
   Duration next_shipping_time{};  // More than is usual.
 
