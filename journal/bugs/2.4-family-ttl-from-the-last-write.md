@@ -34,4 +34,14 @@ So the question comes for a database older than `neap/upgraded`; for one that wa
 A cluster that began at format 3, and has only its own data, is never asked.
 The first version followed `origin`, which is cleared once a copy is whole. A test with a clone showed that.
 
+**Three that the first fix missed.** A check of the known issues against real processes showed the first, and reading the code the others.
+
+| who was not asked | now |
+| --- | --- |
+| a family whose TTL was off during the upgrade | Setting any TTL leaves an entry in `retention` for each family, for good. All of those are asked about. Asking at the next `db set` lost: by then tenants have stored new expiries that look the same, and a write with no TTL must clear an old one too |
+| a restore at format 3, by any release, whose record was made after `upgrade --finish` had last looked | Hosts are prepared before that look, and from then on refuse the upload of a restore that has not asked. A repeat asks, and passes the answers on. Refusing all such restores at format 3 would not have stopped older programs |
+| a clone whose record was drafted before the answers, and made after that look | Its primary takes the source's answers along with its families |
+
+An upgrade that 0.4 has finished is not asked again, for the reason in the first row. The old expiries that it passed over stay the tenant's until they have run out.
+
 **The test.** `OldExpiries`, and two tests in `tests/e2e/test_migration.py` on data from the real 0.2. The simulation missed it since its check of a queue began only at format 3.

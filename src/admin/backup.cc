@@ -8,6 +8,7 @@
 #include "admin/clocks.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
+#include "admin/restore_password.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/checksum.h"
@@ -94,8 +95,12 @@ class Download {
  private:
   // Each takes a new moment, and keeps the files of earlier attempts that are still part of it.
   Task<Result<BackupIndex>> Attempt() {
+    const Format format = cluster_.runtime().format();
     NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
     auto& [record, image, channel] = exported;
+    // The settings must be from after the format rose, and the files from before it rises again.
+    if (format < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
+    if (cluster_.runtime().format() != format) co_return NotYet("an upgrade has been finished");
     if (image.clock && !catalog::OnOneMachine(cluster_.nodes())) {
       // Other machines can vouch for a lone replica's clock, so a restore need not.
       const Result<Instant> now = co_await CommonTime(cluster_, record.wanted);
@@ -123,10 +128,7 @@ class Download {
                              [&](const FileInfo& file) { return sound_.contains(file.id); })) {
       co_return NotYet("replacing damaged files of the last backup");
     }
-    // An upgrade may have been finished since the command began.
-    if (cluster_.runtime().format() < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
-    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image),
-                          cluster_.runtime().format()};
+    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image), format};
   }
 
   Task<Result<>> Copy(rpc::Channel& channel, host::Borrower& borrower, FileInfo file) {
@@ -181,12 +183,13 @@ class Download {
 
 class Upload {
  public:
-  Upload(Cluster& cluster, BackupFolder& folder, host::Image image)
+  Upload(Cluster& cluster, BackupFolder& folder, host::Image image, RestorePassword& password)
       : cluster_(cluster),
         folder_(folder),
+        password_(password),
         image_(std::move(image)),
         files_(engine::Files(image_.manifest)),
-        total_(FormatSize(TotalBytes(files_))) {
+        total_bytes_(TotalBytes(files_)) {
     handlers_.On<files::ReadChunk>(
         [this](rpc::Channel&, files::ReadChunk request) { return Send(request); });
   }
@@ -201,7 +204,10 @@ class Upload {
   }
 
   // Succeeds once the data is safe on the database's in-sync replicas.
-  Task<Result<>> Attempt(DbId id) {
+  // `asked` is whether old expiries were, if need be.
+  Task<Result<>> Attempt(DbId id, bool asked) {
+    id_ = id;
+    asked_ = asked;
     NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster_, id));
     NEAP_CO_TRY(StillThere(view.record));
     if (!view.record.config.in_sync.empty()) co_return {};
@@ -218,20 +224,25 @@ class Upload {
     const std::uint64_t end =
         chunk.empty() ? reached : std::max(reached, request.offset + chunk.size());
     sent_bytes_ += end - std::exchange(reached, end);
-    cluster_.Report(fmt::format("sent {} of {}", FormatSize(sent_bytes_), total_));
+    cluster_.Report(
+        fmt::format("sent {} of {}", FormatSize(sent_bytes_), FormatSize(total_bytes_)));
+    // With this it can serve, whatever becomes of the command.
+    if (sent_bytes_ == total_bytes_) NEAP_CO_TRY(co_await password_.Renew(id_));
     co_return chunk;
   }
 
   // To the first whose disk takes it.
   Task<Result<>> SendToAMember(const DatabaseView& view) {
+    NEAP_CO_TRY(co_await password_.Renew(id_));
+    const host::Import import{id_, image_, asked_ ? id_ : DbId{}};
     Result<> refused;
     for (const NodeName& member : view.record.wanted) {
       if (view.Unseen(member)) continue;
       NEAP_CO_LET(const auto channel, co_await Dial(cluster_, member, &handlers_));
       sent_.clear();
       sent_bytes_ = 0;
-      const Result<rpc::Done> taken = co_await WhileAlive(
-          cluster_, member, channel->Call(host::Import{view.record.id, image_}, kLongCall));
+      const Result<rpc::Done> taken =
+          co_await WhileAlive(cluster_, member, channel->Call(import, kLongCall));
       if (taken) co_return {};
       if (taken.error().kind != ErrorKind::kSystem) co_return Failure(taken.error());
       if (refused) refused = Failure(taken.error());
@@ -241,9 +252,12 @@ class Upload {
 
   Cluster& cluster_;
   BackupFolder& folder_;
+  RestorePassword& password_;
   host::Image image_;
   std::vector<FileInfo> files_;
-  std::string total_;
+  std::uint64_t total_bytes_;
+  DbId id_{};
+  bool asked_ = false;
   std::map<FileId, std::uint64_t> sent_;  // How far into each.
   std::uint64_t sent_bytes_ = 0;
   rpc::Handlers handlers_;
@@ -251,14 +265,6 @@ class Upload {
 
 // Tells this backup from all others.
 std::uint64_t Fingerprint(const BackupIndex& index) { return Checksum(Encode(index)); }
-
-// Absent if this cluster has never had that database.
-Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<DbId> id) {
-  if (!id) co_return std::nullopt;
-  Result<Database> record = co_await cluster.Persevere([&] { return cluster.catalog().Get(*id); });
-  if (!record && record.error().kind == ErrorKind::kNotFound) co_return std::nullopt;
-  co_return record;
-}
 
 // Whether `record` may replace the backup. A name proves nothing, since it can be used again.
 Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
@@ -275,49 +281,6 @@ Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIn
   // One that was restored from it, in the place of the dropped owner, carries on from there.
   NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
   co_return former && former->dropped&& source == Fingerprint(index);
-}
-
-// Whether a database that took over from the dropped one, by its name or from its backups, has had
-// another password since. A restore has its phases. So have its clones, which take over nothing.
-Task<Result<bool>> HeirHasOtherPassword(Cluster& cluster, const Database& dropped) {
-  catalog::Catalog& catalog = cluster.catalog();
-  NEAP_CO_LET(const auto all, co_await cluster.Persevere([&] { return catalog.List(); }));
-  const auto last = catalog::LatestPassword(dropped.passwords);
-  for (const Database& kin : all) {
-    const bool related = kin.name == dropped.name ||
-                         kin.settings.identity.phase_seed == dropped.settings.identity.phase_seed;
-    if (!related || catalog::LatestPassword(kin.passwords) == last ||
-        std::ranges::count(dropped.predecessors, kin.id) > 0)
-      continue;
-    NEAP_CO_LET(const auto source,
-                co_await cluster.Persevere([&] { return catalog.SourceOf(kin.id); }));
-    if (source != static_cast<std::uint64_t>(dropped.id)) co_return true;
-  }
-  co_return false;
-}
-
-struct ChosenPasswords {
-  PasswordFrom from = PasswordFrom::kGenerated;
-  std::vector<catalog::PasswordHash> hashes;
-  std::string generated;
-};
-
-Task<Result<ChosenPasswords>> ChoosePasswords(Cluster& cluster, BackupFolder& folder,
-                                              const std::optional<std::string>& given) {
-  if (!given) {
-    NEAP_CO_LET(const auto owner, co_await folder.ReadOwner());
-    NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
-    if (original && !original->dropped)
-      co_return ChosenPasswords{PasswordFrom::kOriginal, original->passwords};
-    if (const auto last = original ? catalog::LatestPassword(original->passwords) : std::nullopt) {
-      NEAP_CO_LET(const bool replaced, co_await HeirHasOtherPassword(cluster, *original));
-      if (!replaced) co_return ChosenPasswords{PasswordFrom::kDropped, {*last}};
-    }
-  }
-  NEAP_CO_LET(Password made, MakePassword(given, cluster.runtime().random()));
-  co_return ChosenPasswords{given ? PasswordFrom::kOperator : PasswordFrom::kGenerated,
-                            {std::move(made.hash)},
-                            std::move(made.generated)};
 }
 
 // So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
@@ -388,49 +351,55 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   NEAP_CO_TRY(CheckRestorable(*index));
   NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
                             "the backup's database"));
-  NEAP_CO_LET(const ChosenPasswords chosen, co_await ChoosePasswords(cluster, backup, password));
-  const std::vector<catalog::PasswordHash>& passwords = chosen.hashes;
+  NEAP_CO_LET(const auto owner, password ? std::nullopt : co_await backup.ReadOwner());
+  RestorePassword chosen(cluster, name, owner, password);
+  NEAP_CO_LET(const Passwords passwords, co_await chosen.Today());
   Database draft{.name = std::move(name),
                  .settings = index->settings,
                  .passwords = passwords,
                  .origin = catalog::Origin{}};
-  NEAP_CO_LET(auto original,
+  NEAP_CO_LET(const auto original,
               co_await RecordOf(cluster, (co_await backup.ReadOwner()).value_or(std::nullopt)));
-  NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, std::move(original), draft, ask));
-  Restored restored{
-      .source = index->name, .moment = index->image.TimeOfDay(), .password_from = chosen.from};
+  // Before format 4 the question is left to `upgrade --finish`, which may not wait for the record.
+  bool asked = cluster.runtime().format() >= Format::kV4;
+  NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, original, draft, ask));
+  Restored restored{.source = index->name, .moment = index->image.TimeOfDay()};
   const std::uint64_t source = Fingerprint(*index);
   catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
                        index->image.TimeOfDay()};
   // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
   if (index->format < Format::kV3) index->image.clock.emplace();
-  Upload upload(cluster, backup, std::move(index->image));
+  Upload upload(cluster, backup, std::move(index->image), chosen);
   NEAP_CO_TRY(co_await upload.Check());
   NEAP_CO_TRY(co_await NoteDescent(cluster, backup, draft, std::move(note)));
-  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, std::move(draft), source));
+  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, draft, source));
+  if (!asked && cluster.runtime().format() >= Format::kV4) {
+    asked = true;
+    NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, original, draft, ask));
+  }
+  if (!copy.existed) NEAP_CO_TRY(co_await PassOnAnswers(cluster, draft, copy.record));
   if (copy.existed && password) {
     catalog::PasswordChecker checker(cluster.runtime());
     if (!co_await checker.Accepts(copy.record.passwords, *password))
       co_return Taken(copy.record.name);
   }
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id, asked); }));
   const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };
   // If it had no data as this began, nobody has used it, though a rewrite may have changed its
   // files. But if the catalog has forgotten its source, its primary may have had another backup's.
   NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
                                     [&] { return cluster.catalog().SourceOf(copy.record.id); }));
   const bool unused = copy.record.config.in_sync.empty() && noted == source;
-  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), index->settings,
-                                  passwords));
+  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), draft.settings,
+                                  [&] { return chosen.Today(); }));
   if (copy.resumed && copy.existed && noted != source) {
     co_return Fail(ErrorKind::kInvalid,
                    "there is already a database named '{}', whose files are not this backup's. The "
                    "catalog has forgotten which one it came from. Drop it first",
                    copy.record.name);
   }
-  // A second run may have taken this one for cut off, and finished first.
-  if (!copy.resumed && copy.record.passwords != passwords) copy.existed = true;
-  if (!copy.existed) copy.generated_password = chosen.generated;
+  if (!copy.existed) copy.generated_password = chosen.generated();
+  restored.password_from = chosen.from();
   restored.copy = std::move(copy);
   co_return restored;
 }

@@ -7,6 +7,7 @@
 
 #include "admin/creating.h"
 #include "admin/old_expiries.h"
+#include "admin/restore_password.h"
 #include "io/disk.h"
 
 namespace neap::admin {
@@ -28,13 +29,6 @@ using AskOperator = std::function<Result<>(std::string_view action)>;
 // asks first. With no for an answer, or nobody to ask, the folder stays as it was.
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
                                    std::string place = "a folder", AskOperator ask = nullptr);
-
-enum class PasswordFrom : std::uint8_t {
-  kOperator,
-  kOriginal,  // The database that was backed up is still here, and this is its password today.
-  kDropped,   // It was dropped, and this was its last.
-  kGenerated,
-};
 
 struct Restored {
   Created copy;        // With the password, if that was generated.

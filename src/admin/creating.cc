@@ -8,6 +8,7 @@
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
 #include "admin/waiting.h"
+#include "catalog/password.h"
 
 namespace neap::admin {
 namespace {
@@ -37,8 +38,7 @@ bool SameSettings(const engine::Settings& a, const engine::Settings& b) {
                     of.max_operations_per_s);
   };
   return chosen(a) == chosen(b) && std::ranges::all_of(a.families, [&](const std::string& name) {
-           return a.RetentionOf(name).default_ttl == b.RetentionOf(name).default_ttl &&
-                  a.RetentionOf(name).max_ttl == b.RetentionOf(name).max_ttl;
+           return a.RetentionOf(name) == b.RetentionOf(name);
          });
 }
 
@@ -180,19 +180,16 @@ class Creation {
       // The run that was cut off may never have told anyone the password that it generated.
       NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
       const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
-      const auto given = one.record.passwords;
-      const std::vector hashes{password.hash};
+      const Passwords hashes = one.resumed ? Passwords{password.hash} : one.record.passwords;
+      const auto chosen = [&]() -> Task<Result<Passwords>> { co_return hashes; };
       const Result<> finished =
-          co_await FinishCopy(cluster_, one, original, model_.settings, hashes);
-      if (one.resumed && one.record.passwords == hashes && !one.existed) {
+          co_await FinishCopy(cluster_, one, original, model_.settings, chosen);
+      if (one.existed) {
+        one.generated_password.clear();
+      } else if (one.resumed && one.record.passwords == hashes) {
         one.generated_password = std::move(password.generated);
       }
       NEAP_CO_TRY(finished);
-      if (!one.resumed && one.record.passwords != given) {
-        // A second run took this one for cut off, and finished first.
-        one.existed = true;
-        one.generated_password.clear();
-      }
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }
@@ -232,7 +229,14 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
     return cluster.catalog().NoteClone(original.settings.identity.phase_seed, clone.record.id);
   }));
   const auto files = [&] { return FilesNow(cluster, original.id); };
-  NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.settings, original.passwords));
+  const auto today = [&]() -> Task<Result<Passwords>> {
+    NEAP_CO_LET(const Database now,
+                co_await cluster.Persevere([&] { return cluster.catalog().Get(original.id); }));
+    if (!now.dropped) co_return now.passwords;
+    const auto last = catalog::LatestPassword(now.passwords);
+    co_return last ? Passwords{*last} : original.passwords;
+  };
+  NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.settings, today));
   co_return clone;
 }
 
@@ -259,24 +263,26 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
 // The cluster goes on with a copy whose command was cut off, so its moment may be long past, and it
 // may have been in use since.
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
-                          const engine::Settings& settings,
-                          std::vector<catalog::PasswordHash> passwords) {
+                          const engine::Settings& settings, PasswordsOf today) {
   const DbId id = copy.record.id;
   NEAP_CO_LET(const Database serving, co_await AwaitCopy(cluster, copy.record));
   if (copy.resumed && original) {
     NEAP_CO_LET(const auto copied, co_await FilesNow(cluster, id));
     NEAP_CO_LET(const auto current, co_await original());
-    copy.existed = copied != current || !SameSettings(serving.settings, settings);
+    copy.existed = copied != current;
   }
-  const bool rekey = copy.resumed && !copy.existed;
+  if (copy.resumed && !SameSettings(serving.settings, settings)) copy.existed = true;
+  NEAP_CO_LET(const Passwords passwords, co_await today());
+  const bool rekeyed = copy.resumed || passwords != copy.record.passwords;
   NEAP_CO_LET(copy.record, co_await cluster.Update(id, [&](Database& record) -> Result<> {
     NEAP_TRY(StillThere(record));
-    if (rekey && record.origin) record.passwords = passwords;
+    if (!copy.existed && record.origin) record.passwords = passwords;
     return EndCopying(record);
   }));
-  if (!rekey) co_return {};
+  if (copy.existed) co_return {};
   // Somebody else may have finished it meanwhile.
   copy.existed = copy.record.passwords != passwords;
+  if (!rekeyed) co_return {};
   co_return co_await AwaitHeard(cluster, copy.record);
 }
 

@@ -43,13 +43,15 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
 // Places the draft and adds it to the catalog, or returns the copy of `source` that has its name.
 // `source` is any number that tells this source from all others.
 Task<Result<Created>> BeginCopy(Cluster& cluster, catalog::Database draft, std::uint64_t source);
-// Waits for it to serve. One that an earlier run began `existed`, unless it has the very files that
-// `original` gives and the families, TTLs, interval and limits of `settings`, or `original` is
-// null. Only then does it get the passwords. It fails if its primary does not hear of those.
+// Waits for it to serve. One that an earlier run began `existed`, unless it has all that an
+// operator can choose of `settings`, and the very files that `original` gives, if that is not null.
+// Only then does it get the passwords, which are asked for after the wait. It fails if its primary
+// does not hear of those, and `existed` too if another command has finished it with others.
 using FilesOf = std::function<Task<Result<std::vector<FileInfo>>>()>;
+using Passwords = std::vector<catalog::PasswordHash>;
+using PasswordsOf = std::function<Task<Result<Passwords>>()>;
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
-                          const engine::Settings& settings,
-                          std::vector<catalog::PasswordHash> passwords);
+                          const engine::Settings& settings, PasswordsOf today);
 // Marks it as finished, if it is a copy. kUnavailable until it has its data.
 [[nodiscard]] Result<> EndCopying(catalog::Database& record);
 

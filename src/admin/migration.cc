@@ -109,7 +109,10 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
   NEAP_CO_LET(const auto already, co_await cluster.Persevere([&] {
     return catalog::ReadMigratedFormat(catalog.consensus());
   }));
-  if (already) co_return Migrated{false, *already};
+  if (already) {
+    NEAP_CO_TRY(co_await CheckSameAnswers(cluster, std::move(ask)));
+    co_return Migrated{false, *already};
+  }
 
   NEAP_CO_LET(const std::optional<Format> found,
               co_await cluster.Persevere([&] { return catalog::ReadFormat(catalog.consensus()); }));

@@ -50,20 +50,35 @@ Task<Result<Provenance>> ReadProvenance(catalog::Catalog& catalog) {
   co_return provenance;
 }
 
+// Setting a TTL gives each family that there is an entry in `retention`, which outlasts the TTL.
+// But a copy drops the empty ones at the end, if its source gains a family while it is being made.
+bool MayHaveHadTtl(const Database& record, std::size_t family) {
+  const engine::Settings& settings = record.settings;
+  const bool copy = !record.templates.empty() ||
+                    settings.identity.phase_seed != schedule::IdentityOf(record.name).phase_seed;
+  return family < settings.retention.size() || (copy && settings.added_families > 0);
+}
+
 std::vector<ExpiryQuestion> QuestionsAbout(const Database& record) {
+  const engine::Settings& settings = record.settings;
   std::vector<ExpiryQuestion> questions;
-  for (const std::string& family : record.settings.families) {
-    const engine::Retention retention = record.settings.RetentionOf(family);
-    if (retention.has_ttl()) questions.push_back({record.name, family, retention});
+  for (std::size_t i = 0; i < settings.families.size() && MayHaveHadTtl(record, i); ++i) {
+    const std::string& family = settings.families[i];
+    questions.push_back({record.name, family, settings.RetentionOf(family)});
   }
   return questions;
 }
 
+bool Unanswered(const ExpiryQuestion& question) {
+  return question.retention.old_expiries == ExpiryOwner::kUnsaid;
+}
+
 void PutAnswers(const std::vector<ExpiryQuestion>& answered, engine::Settings& settings) {
-  for (std::size_t i = 0; i < std::min(settings.families.size(), settings.retention.size()); ++i) {
+  for (std::size_t i = 0; i < settings.families.size(); ++i) {
     const auto answer = std::ranges::find(answered, settings.families[i], &ExpiryQuestion::family);
-    if (answer != answered.end())
-      settings.retention[i].old_expiries = answer->retention.old_expiries;
+    if (answer == answered.end()) continue;
+    settings.retention.resize(std::max(settings.retention.size(), i + 1));
+    settings.retention[i].old_expiries = answer->retention.old_expiries;
   }
 }
 
@@ -86,12 +101,13 @@ Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
     names.resize(kFamiliesNamed);
     names.push_back(fmt::format("and {} more", all - kFamiliesNamed));
   }
-  return Fail(ErrorKind::kInvalid,
-              "these families have a TTL, and may have expiries from version 0.2, which did not "
-              "store whose they are: {}. A write renews an expiry that is the family's, and not "
-              "one that the tenant gave. Say which they are with --old-expiries family or "
-              "--old-expiries tenant, or for one family with --old-expiries {}=family",
-              fmt::join(names, ", "), example);
+  return Fail(
+      ErrorKind::kInvalid,
+      "these families have or had a TTL, and may have expiries from version 0.2, which "
+      "did not store whose they are: {}. A write renews an expiry that is the family's, and not "
+      "one that the tenant gave. Say which they are with --old-expiries family or "
+      "--old-expiries tenant, or for one family with --old-expiries {}=family",
+      fmt::join(names, ", "), example);
 }
 
 Task<Result<std::vector<ExpiryAnswers>>> AskAboutDatabases(Cluster& cluster, Format format,
@@ -138,8 +154,13 @@ Task<Result<std::vector<Database>>> StoreAnswers(Cluster& cluster,
 Task<Result<>> AskAboutBackup(Cluster& cluster, Format format, std::optional<Database> original,
                               Database& draft, AskAboutExpiries ask) {
   std::vector<ExpiryQuestion> questions = QuestionsAbout(draft);
-  // One of format 4 has the answers, if it needs any.
-  if (questions.empty() || format >= Format::kV4) co_return {};
+  // One of format 4 has the answers that it needs, unless 0.4 made it as the upgrade was finished.
+  std::erase_if(questions, [&](const ExpiryQuestion& question) {
+    const bool needed = original && original->settings.RetentionOf(question.family).old_expiries !=
+                                        ExpiryOwner::kUnsaid;
+    return format >= Format::kV4 && !(needed && Unanswered(question));
+  });
+  if (questions.empty()) co_return {};
   if (format == Format::kV3) {
     if (cluster.runtime().format() == Format::kV3) co_return {};  // `upgrade --finish` will ask.
     if (original) {
@@ -152,6 +173,37 @@ Task<Result<>> AskAboutBackup(Cluster& cluster, Format format, std::optional<Dat
   NEAP_CO_TRY(AskAll(ask, questions));
   PutAnswers(questions, draft.settings);
   co_return {};
+}
+
+Task<Result<>> PassOnAnswers(Cluster& cluster, const Database& draft, const Database& begun) {
+  ExpiryAnswers answers{begun.id, QuestionsAbout(draft)};
+  std::erase_if(answers.families, [&](const ExpiryQuestion& question) {
+    return Unanswered(question) ||
+           begun.settings.RetentionOf(question.family).old_expiries != ExpiryOwner::kUnsaid;
+  });
+  if (!answers.families.empty()) NEAP_CO_TRY(co_await StoreAnswers(cluster, {std::move(answers)}));
+  co_return {};
+}
+
+Task<Result<>> CheckSameAnswers(Cluster& cluster, AskAboutExpiries ask) {
+  NEAP_CO_LET(const auto records,
+              co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
+  std::vector<ExpiryQuestion> stored;
+  for (const Database& record : records) {
+    if (!record.dropped)
+      std::ranges::remove_copy_if(QuestionsAbout(record), std::back_inserter(stored), Unanswered);
+  }
+  std::vector<ExpiryQuestion> again = stored;
+  NEAP_CO_TRY(AskAll(ask, again));
+  const auto other = std::ranges::mismatch(stored, again, {}, &ExpiryQuestion::retention,
+                                           &ExpiryQuestion::retention)
+                         .in1;
+  if (other == stored.end()) co_return {};
+  co_return Fail(ErrorKind::kInvalid,
+                 "an earlier run said that the old expiries of {}/{} are the {}'s, and that can no "
+                 "longer be changed. Leave out --old-expiries",
+                 other->database, other->family,
+                 other->retention.old_expiries == ExpiryOwner::kFamily ? "family" : "tenant");
 }
 
 }  // namespace neap::admin

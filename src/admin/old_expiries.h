@@ -13,7 +13,7 @@
 
 namespace neap::admin {
 
-// A family with a TTL that may have such expiries.
+// A family that has or had a TTL, and may have such expiries.
 struct ExpiryQuestion {
   std::string database;
   std::string family;
@@ -44,5 +44,11 @@ Task<Result<std::vector<catalog::Database>>> StoreAnswers(Cluster& cluster,
 Task<Result<>> AskAboutBackup(Cluster& cluster, Format format,
                               std::optional<catalog::Database> original, catalog::Database& draft,
                               AskAboutExpiries ask);
+// Gives a restore that an earlier run began those of `draft`'s answers that it has none for.
+Task<Result<>> PassOnAnswers(Cluster& cluster, const catalog::Database& draft,
+                             const catalog::Database& begun);
+
+// For an upgrade that is repeated once its answers are in force. Fails if it now gives others.
+Task<Result<>> CheckSameAnswers(Cluster& cluster, AskAboutExpiries ask);
 
 }  // namespace neap::admin

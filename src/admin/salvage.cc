@@ -6,6 +6,7 @@
 #include "admin/verify.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "purge/former_folders.h"
 
 namespace neap::admin {
 namespace {
@@ -55,6 +56,15 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
     if (!IsMember(record, holder.host) && view.Unseen(holder.host))
       co_return MayHaveSoundCopy(holder.host);
   }
+  // So may a disk that is not mounted. A host that was removed has been given up.
+  for (const catalog::Holder& entry : view.record.removed) {
+    const auto folder = purge::FormerFolder::Of(entry);
+    if (!folder) continue;
+    co_return Fail(ErrorKind::kUnavailable,
+                   "{0} no longer finds its data folder {1}, which may have a sound copy. Start it "
+                   "on that folder or, if that is gone, with `--give-up-folder {1}`",
+                   folder->host, ToString(folder->id));
+  }
   co_return lost;
 }
 
@@ -66,10 +76,10 @@ Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
     const NodeName& primary = record.config.primary;
     Result<engine::Salvaged> one = co_await WhileAlive(
         cluster, primary, cluster.Call(primary, host::Salvage{record.id, files}, kLongCall));
-    if (one && one->files == 0) co_return total;
     if (one) {
       total.files += one->files;
       total.lost_bytes += one->lost_bytes;
+      if (one->files == 0) co_return total;
       cluster.Report(fmt::format("salvaged {} of {} files", total.files, files.size()));
       continue;
     }

@@ -9,8 +9,8 @@
 
 namespace neap::admin {
 
-// Reads every replica. Fails if one does not answer, even a former one, since it might have a sound
-// copy.
+// Reads every replica. Fails if one does not answer, even a former one, or lies in a folder that
+// its host no longer finds, since it might have a sound copy.
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name);
 
 struct SalvageReport : engine::Salvaged {

@@ -103,8 +103,10 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
     NEAP_CO_TRY(co_await PutInForce(cluster, std::move(answers)));
     // One may have been cloned or restored meanwhile.
     NEAP_CO_TRY(co_await AskAboutDatabases(cluster, Format::kV3, CheckAnswered));
-  } else if (!upgrade.finished()) {
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
+  } else {
+    NEAP_CO_TRY(co_await CheckSameAnswers(cluster, std::move(ask)));
+    if (!upgrade.finished())
+      NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
   }
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));

@@ -24,8 +24,9 @@ Task<Result<bool>> Recount(Table& table, NoProgress& /*progress*/) {
   co_return true;
 }
 
-Task<Result<bool>> MendList(Tree& list, NoProgress& /*progress*/) {
+Task<Result<bool>> MendList(Tree& list, std::uint64_t& dropped_bytes) {
   NEAP_CO_LET(const Tree::Mended mended, co_await list.Mend());
+  dropped_bytes += mended.dropped_bytes;
   co_return mended.whole;
 }
 
@@ -44,7 +45,7 @@ class Mender {
   // Returns whether there is such a collection.
   Task<Result<bool>> Run() {
     const auto look = [this](engine::Transaction& transaction) -> Task<Result<>> {
-      NEAP_CO_LET(const auto value, co_await FindHead(transaction));
+      NEAP_CO_LET(const auto value, co_await FindHead(transaction, id_, family_, key_));
       type_ = value ? TypeOf(*value) : Type::kString;
       co_return {};
     };
@@ -53,12 +54,15 @@ class Mender {
     co_return type_ != Type::kString;
   }
 
+  [[nodiscard]] std::uint64_t dropped_bytes() const { return dropped_bytes_; }
+
  private:
   Task<Result<>> Mend(Type type) {
     if (type == Type::kHash || type == Type::kSet) {
       co_return co_await Repeat<Table, NoProgress>(Recount);
     }
-    if (type == Type::kList) co_return co_await Repeat<Tree, NoProgress>(MendList);
+    if (type == Type::kList)
+      co_return co_await Repeat<Tree, std::uint64_t>(MendList, &dropped_bytes_);
     if (type == Type::kSortedSet) {
       NEAP_CO_TRY((co_await Repeat<SortedSet, NoProgress>(MendPages<SortedSet>)));
       NEAP_CO_TRY((co_await Repeat<SortedSet, std::string>(&SortedSet::Reindex)));
@@ -71,7 +75,8 @@ class Mender {
 
   // One transaction for each step, until it is done or the collection has ended.
   template <class Kind, class Progress>
-  Task<Result<>> Repeat(std::function<Task<Result<bool>>(Kind&, Progress&)> step) {
+  Task<Result<>> Repeat(std::function<Task<Result<bool>>(Kind&, Progress&)> step,
+                        Progress* last = nullptr) {
     Progress progress{};
     for (;;) {
       Progress next{};
@@ -79,7 +84,7 @@ class Mender {
       const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
         next = progress;
         done = true;
-        NEAP_CO_LET(auto value, co_await FindHead(transaction));
+        NEAP_CO_LET(auto value, co_await FindHead(transaction, id_, family_, key_));
         if (!value) co_return {};
         Kind collection(transaction, {family_, key_}, type_);
         NEAP_CO_TRY(collection.Load(std::move(value)));
@@ -91,6 +96,7 @@ class Mender {
         }
       };
       NEAP_CO_TRY(co_await Write(body));
+      if (last != nullptr) *last = next;
       if (done) co_return {};
       progress = std::move(next);
     }
@@ -111,25 +117,13 @@ class Mender {
     co_return outcome;
   }
 
-  Task<Result<std::optional<engine::Value>>> FindHead(engine::Transaction& transaction) {
-    const std::string prefix = engine::PrefixOf(id_);
-    NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
-    if (first) {
-      NEAP_CO_LET(const engine::Owner owner, Decode<engine::Owner>(first->bytes));
-      if (owner.family >= transaction.all_families()) co_return std::nullopt;
-      family_ = owner.family;
-      key_ = owner.key;
-    }
-    NEAP_CO_LET(auto value, co_await transaction.Get(family_, key_));
-    co_return value&& IdOf(*value) == id_ ? value : std::nullopt;
-  }
-
   engine::Engine& engine_;
   Meter& meter_;
   engine::CollectionId id_;
   FamilyIndex family_;
   std::string key_;
   Type type_{};
+  std::uint64_t dropped_bytes_ = 0;
 };
 
 class Round {
@@ -143,6 +137,8 @@ class Round {
     }
     co_return co_await ByMembers();
   }
+
+  [[nodiscard]] std::uint64_t dropped_bytes() const { return dropped_bytes_; }
 
  private:
   Task<Result<>> ByHeads(FamilyIndex family) {
@@ -176,6 +172,7 @@ class Round {
     Mender mender(engine_, meter_, id, name);
     NEAP_CO_LET(const bool found, co_await mender.Run());
     if (found) mended_.insert(id);
+    dropped_bytes_ += mender.dropped_bytes();
     co_return {};
   }
 
@@ -197,26 +194,47 @@ class Round {
   std::size_t families_ = 0;
   FamilyIndex hidden_ = 0;
   std::set<engine::CollectionId> mended_;
+  std::uint64_t dropped_bytes_ = 0;
 };
 
 }  // namespace
 
+Task<Result<std::optional<engine::Value>>> FindHead(engine::Transaction& transaction,
+                                                    engine::CollectionId id, FamilyIndex& family,
+                                                    std::string& key) {
+  const std::string prefix = engine::PrefixOf(id);
+  NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
+  if (first) {
+    NEAP_CO_LET(const engine::Owner owner, Decode<engine::Owner>(first->bytes));
+    if (owner.family >= transaction.all_families()) co_return std::nullopt;
+    family = owner.family;
+    key = owner.key;
+  }
+  NEAP_CO_LET(auto value, co_await transaction.Get(family, key));
+  co_return value&& IdOf(*value) == id ? value : std::nullopt;
+}
+
 // Like the one that ends it, this write is not slowed: the damage may be what holds up flushes.
-Task<Result<>> AnnounceLoss(engine::Engine& engine, const engine::Manifest& manifest,
-                            std::span<const FileId> files) {
+Task<Result<std::vector<FileId>>> AnnounceLoss(engine::Engine& engine,
+                                               const engine::Manifest& manifest,
+                                               std::span<const FileId> files) {
+  std::vector<FileId> of_members;
   const auto announce = [&](engine::Transaction& transaction) -> Task<Result<>> {
     const FamilyIndex hidden = transaction.hidden_family();
     if (hidden >= manifest.families.size()) co_return {};
-    const std::vector<FileInfo> held = engine::Files({.families = {manifest.families[hidden]}});
-    if (std::ranges::find_first_of(held, files, {}, &FileInfo::id) == held.end()) co_return {};
+    of_members.clear();
+    for (const FileInfo& held : engine::Files({.families = {manifest.families[hidden]}})) {
+      if (std::ranges::count(files, held.id) > 0) of_members.push_back(held.id);
+    }
+    if (of_members.empty()) co_return {};
     transaction.Put(hidden, kUnmendedKey, "", std::nullopt);
     co_return {};
   };
   NEAP_CO_TRY(co_await engine.Transact({.upkeep = true}, announce));
-  co_return {};
+  co_return of_members;
 }
 
-Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
+Task<Result<std::uint64_t>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
   Round round(runtime, engine);
   NEAP_CO_TRY(co_await round.Run());
   const auto end = [](engine::Transaction& transaction) -> Task<Result<>> {
@@ -226,7 +244,8 @@ Task<Result<>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
     co_return {};
   };
   NEAP_CO_TRY(co_await engine.Transact({.upkeep = true}, end));
-  co_return co_await engine.Flush();
+  NEAP_CO_TRY(co_await engine.Flush());
+  co_return round.dropped_bytes();
 }
 
 Task<Result<>> MendIfAnnounced(io::Runtime& runtime, engine::Engine& engine) {
@@ -237,7 +256,8 @@ Task<Result<>> MendIfAnnounced(io::Runtime& runtime, engine::Engine& engine) {
   };
   NEAP_CO_TRY(co_await engine.Transact({}, look));
   if (!unmended) co_return {};
-  co_return co_await MendAll(runtime, engine);
+  NEAP_CO_TRY(co_await MendAll(runtime, engine));
+  co_return {};
 }
 
 }  // namespace neap::collections

@@ -256,6 +256,9 @@ Task<Result<Tree::Mended>> Tree::Mend() {
     if (type() != Type::kList) {
       NEAP_CO_LET(const std::size_t more, co_await TakeBack(census.pages[at]));
       bytes += more;
+    } else {
+      NEAP_CO_LET(const auto dropped, co_await ReadPage(census.pages[at]));
+      mended.dropped_bytes += dropped ? dropped->bytes.size() : 0;
     }
     DeletePage(census.pages[at]);
     NEAP_CO_TRY(co_await Pace());

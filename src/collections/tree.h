@@ -53,6 +53,7 @@ class Tree : public Collection {
   struct Mended {
     bool whole = true;                   // If not, it must be saved and mended again.
     std::vector<std::string_view> gaps;  // The first key of each lost page. They last as it does.
+    std::uint64_t dropped_bytes = 0;     // Of sound pages that a list had to do without.
   };
   // For a large one, just loaded, after a salvage. It forgets the pages that have been lost. The
   // leaves beneath a lost page are put back by their keys, but a list's have none, and are deleted.

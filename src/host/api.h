@@ -333,7 +333,9 @@ struct Import {
   using Reply = rpc::Done;
   DbId id{};
   Image image;
-  DbId stored_as{};  // Whose the files are in the caller's store.
+  // Whose the files are in the caller's store. A restore names none unless it has asked about old
+  // expiries, which it does from format 4 on.
+  DbId stored_as{};
 };
 
 }  // namespace neap::host

@@ -33,6 +33,16 @@ void TakeFamilies(engine::Settings& copy, const engine::Settings& source) {
   copy.retention = std::move(retention);
 }
 
+// An upgrade may have stored them since the copy's record was drafted.
+void TakeOldExpiries(engine::Settings& copy, const engine::Settings& source) {
+  for (std::size_t i = 0; i < copy.families.size(); ++i) {
+    const table::ExpiryOwner answer = source.RetentionOf(copy.families[i]).old_expiries;
+    if (answer == table::ExpiryOwner::kUnsaid) continue;
+    copy.retention.resize(std::max(copy.retention.size(), i + 1));
+    copy.retention[i].old_expiries = answer;
+  }
+}
+
 // A database that is made from a template has a password of its own, and the phases of its name.
 // Those may be the template's too, and format 1 lists no templates. Only a clone's source is noted.
 Task<Result<bool>> IsClone(catalog::Catalog& catalog, const catalog::Database& copy,
@@ -125,6 +135,7 @@ Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, Db
   NEAP_CO_LET(const catalog::Database original, co_await catalog.Get(source));
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
+  TakeOldExpiries(next.settings, original.settings);
   NEAP_CO_LET(const bool clone, co_await IsClone(catalog, copy, original));
   if (clone && !original.dropped) next.passwords = original.passwords;
   if (next.settings == copy.settings && next.passwords == copy.passwords) co_return {};

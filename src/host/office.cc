@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/version.h"
 #include "collections/mending.h"
+#include "collections/salvaging.h"
 #include "host/figures.h"
 #include "host/image_clock.h"
 #include "host/images.h"
@@ -223,11 +225,10 @@ Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
     const Semaphore::Permit turn = co_await AwaitTurnToSalvage(request.id);
     MendSoon(request.id);
-    NEAP_CO_TRY(co_await collections::AnnounceLoss(engine, replica->store().history().manifest(),
-                                                   request.files));
-    NEAP_CO_LET(salvaged, co_await engine.Salvage(request.files, mend));
-    if (salvaged.files > 0) co_return {};
-    co_return co_await collections::MendAll(context_.runtime, engine);
+    NEAP_CO_LET(salvaged, co_await collections::SalvageStep(context_.runtime, engine,
+                                                            replica->store().history().manifest(),
+                                                            request.files, mend));
+    co_return {};
   };
   NEAP_CO_TRY(co_await UseEngine(request.id, salvage));
   co_return salvaged;
@@ -289,8 +290,28 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
   co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
 }
 
+// A restore at format 3 leaves the question of old expiries to `upgrade --finish`. Once the hosts
+// are prepared, that may have looked for the last time.
+static bool MissesUpgrade(replication::Replicas& replicas, const catalog::Database& record,
+                          const Import& request) {
+  const auto prepared = [](const replication::Context& folder) {
+    return std::max(folder.log.raised_format(), folder.runtime.format()) >= Format::kV4;
+  };
+  const bool made_at_format_3 = !record.former_holders;
+  return made_at_format_3 && request.stored_as == DbId{} &&
+         std::ranges::count(record.settings.retention, table::ExpiryOwner::kUnsaid,
+                            &engine::Retention::old_expiries) > 0 &&
+         std::ranges::any_of(replicas.contexts(), prepared);
+}
+
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
+  if (MissesUpgrade(replicas_, replica->record(), request)) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "the cluster is being upgraded. Once `neap upgrade --finish` has succeeded, run "
+                   "this again with version {}",
+                   Version());
+  }
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
     Image& image = request.image;
     NEAP_CO_LET(

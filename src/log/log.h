@@ -69,6 +69,7 @@ class Log {
   // Afterwards a release that can't read `format` refuses this log, whether or not it reads labels.
   // So call it before appending records that need that format.
   Task<Result<>> RaiseFormat(Format format) { return context_.segments.RaiseFormat(format); }
+  [[nodiscard]] Format raised_format() const { return context_.segments.least_format(); }
 
   // Call when the disk is short of space.
   void MakeRoom() { rounds_.Review(); }

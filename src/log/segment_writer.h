@@ -53,6 +53,7 @@ class SegmentWriter {
 
   // See Log::RaiseFormat.
   Task<Result<>> RaiseFormat(Format format);
+  [[nodiscard]] Format least_format() const { return least_format_; }
 
   // Whether the span and its segments all have their names on disk, and records go to those files.
   Task<Result<bool>> Intact();

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/backup_folder.h"
+#include "admin/settings.h"
 #include "admin/upgrade.h"
 #include "catalog/layout.h"
 #include "tests/admin/rig.h"
@@ -39,7 +40,9 @@ class OldExpiries : public testing::Test {
                                        {layout::NodeKey("worker"), worker}});
     rig.desk().Kill();
     rig.desk().runtime().set_format(Format::kV3);
+    laptop.runtime().set_format(Format::kV3);
     rig.Reconnect();
+    record.former_holders.reset();
     record.config = {};
     record.holders.clear();
     record.settings.retention = {{.default_ttl = 10min}};
@@ -70,8 +73,44 @@ class OldExpiries : public testing::Test {
     rig.Must(FinishUpgrade(rig.admin(), std::move(ask)));
     rig.Reconnect();
   }
+  // Runs it on a laptop, which stops as soon as `when` holds.
+  template <class Operation>
+  void StopAt(const std::function<bool()>& when, Operation operation) {
+    auto& cluster = laptop.Start<admin::Cluster>(
+        laptop.runtime(), laptop.network(), laptop.consensus(),
+        admin::Cluster::Options{.progress = [this](std::string_view said) { progress = said; }});
+    rig.Must(cluster.Connect());
+    laptop.Spawn([](auto task, std::optional<std::string>& said) -> Task<> {
+      const auto outcome = co_await task;
+      said = outcome ? "" : outcome.error().message;
+    }(operation(cluster), stopped));
+    ASSERT_TRUE(world.RunUntil(when));
+    laptop.runtime().Pause();
+  }
+  // Its refusal.
+  std::string GoOn() {
+    laptop.runtime().Resume();
+    EXPECT_TRUE(world.RunUntil([&] { return stopped.has_value(); }));
+    return std::exchange(stopped, {}).value_or("it hangs");
+  }
+  void BackUpUntilItHasAFile() {
+    StopAt([&] { return !laptop.disk().Search("jobs").empty(); },
+           [&](admin::Cluster& cluster) { return BackUp(cluster, "acme", laptop.disk()); });
+  }
+  void RestoreUntil(const std::function<bool()>& when, ExpiryOwner answer) {
+    StopAt(when, [&](admin::Cluster& cluster) {
+      return Restore(cluster, "back", laptop.disk(), "secret", "a folder", Say(answer));
+    });
+  }
+  std::string RestoreWith(ExpiryOwner answer) {
+    RestoreUntil([] { return true; }, answer);
+    return GoOn();
+  }
 
   Rig rig;
+  sim::Machine& laptop = rig.world().AddMachine("laptop");
+  std::optional<std::string> stopped;
+  std::string progress;
   sim::World& world = rig.world();
 };
 
@@ -138,6 +177,114 @@ TEST_F(OldExpiries, OneThatIsRestoredBeforeTheUpgradeIsFinishedIsAskedAboutThen)
   rig.Must(folder.SetOwner(DbId{7}));  // It is another cluster's.
   rig.Must(RestoreAsBack());
   EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("back/default"));
+}
+
+TEST_F(OldExpiries, ABackupThatSpansTheUpgradeIsAskedAbout) {
+  MarkUpgraded();
+  BackUpUntilItHasAFile();
+  Finish(Say(ExpiryOwner::kFamily));
+  ASSERT_EQ(GoOn(), "");
+  BackupFolder folder(laptop.disk());
+  rig.Must(folder.SetOwner(DbId{7}));  // As in another cluster.
+  ASSERT_EQ(RestoreWith(ExpiryOwner::kFamily), "");
+  rig.Use("back");
+  EXPECT_TRUE(APushRenews("jobs"));
+}
+
+TEST_F(OldExpiries, SoIsOneThatVersion04TookForItsOwnFormat) {
+  MarkUpgraded();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  Finish(Say(ExpiryOwner::kFamily));
+  BackupFolder folder(rig.desk().disk());
+  BackupIndex index = rig.Must(folder.ReadIndex()).value();
+  index.format = Format::kV4;
+  rig.Must(folder.Commit(index));
+  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+}
+
+TEST_F(OldExpiries, ARestoreThatIsRepeatedWithTheOtherAnswerIsNotTakenForFresh) {
+  MarkUpgraded();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  Finish(Say(ExpiryOwner::kFamily));
+  rig.desk().Spawn([](auto restore) -> Task<> {
+    (void)co_await restore;
+  }(RestoreAsBack(Say(ExpiryOwner::kTenant))));
+  ASSERT_TRUE(
+      world.RunUntil([&] { return world.consensus().Get(layout::NameKey("back")).has_value(); }));
+  rig.desk().Kill();
+  rig.Reconnect();
+  EXPECT_TRUE(rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily))).copy.existed);
+}
+
+TEST_F(OldExpiries, AnUpgradeThatIsRepeatedWithTheOtherAnswerFails) {
+  MarkUpgraded();
+  Finish(Say(ExpiryOwner::kTenant));
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
+              HasSubstr("acme/default are the tenant's"));
+  Finish(Say(ExpiryOwner::kTenant));
+  Finish();
+}
+
+TEST_F(OldExpiries, ARestoreThatTheUpgradeOvertakesAsksByItself) {
+  MarkUpgraded();
+  BackUpUntilItHasAFile();
+  ASSERT_EQ(GoOn(), "");
+  RestoreUntil([&] { return progress.starts_with("checking file"); }, ExpiryOwner::kFamily);
+  Finish(Say(ExpiryOwner::kFamily));
+  if (const std::string refusal = GoOn(); !refusal.empty()) {
+    ASSERT_THAT(refusal, HasSubstr("run this again"));
+    ASSERT_EQ(RestoreWith(ExpiryOwner::kFamily), "");
+  }
+  rig.Use("back");
+  EXPECT_TRUE(APushRenews("jobs"));
+}
+
+TEST_F(OldExpiries, OneByVersion03MustBeRunAgain) {
+  MarkUpgraded();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackupFolder folder(rig.desk().disk());
+  const BackupIndex index = rig.Must(folder.ReadIndex()).value();
+  Finish(Say(ExpiryOwner::kFamily));
+  rig.Must(rig.admin().catalog().Create({.id = DbId{2},
+                                         .version = 1,  // So that it gets no field of format 4.
+                                         .name = "back",
+                                         .settings = index.settings,
+                                         .passwords = index.passwords,
+                                         .origin = catalog::Origin{},
+                                         .wanted = rig.Record().wanted}));
+  world.RunFor(1s);
+  EXPECT_THAT(Refusal(rig.admin().Call("host-0", host::Import{DbId{2}, index.image})),
+              HasSubstr("run this again"));
+  EXPECT_FALSE(rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily))).copy.existed);
+  rig.Use("back");
+  EXPECT_TRUE(APushRenews("jobs"));
+}
+
+TEST_F(OldExpiries, AFamilyWhoseTtlWasRemovedIsAskedAboutToo) {
+  MarkUpgraded();
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("acme/default"));
+  Finish(Say(ExpiryOwner::kFamily));
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
+  EXPECT_TRUE(APushRenews("jobs"));
+  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+}
+
+// Its record was drafted before the answers were stored, and made after the last look for such.
+TEST_F(OldExpiries, ACopyThatWasBegunDuringTheUpgradeTakesItsSourcesAnswer) {
+  MarkUpgraded();
+  const catalog::Database source = rig.Record();
+  Finish(Say(ExpiryOwner::kFamily));
+  rig.Must(BeginCopy(rig.admin(),
+                     {.name = "copy",
+                      .settings = source.settings,
+                      .passwords = source.passwords,
+                      .origin = catalog::Origin{source.id}},
+                     static_cast<std::uint64_t>(source.id)));
+  world.RunFor(10s);
+  rig.Use("copy");
+  EXPECT_TRUE(APushRenews("jobs"));
 }
 
 TEST_F(OldExpiries, ALaterBackupHasTheAnswer) {

@@ -1,5 +1,6 @@
 #include "base/units.h"
 #include "catalog/layout.h"
+#include "catalog/password.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -35,6 +36,69 @@ TEST(Restore, CountsTheBytesThatItHasSent) {
   }});
   rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), std::nullopt));
   EXPECT_EQ(last, fmt::format("sent {} of {}", size, size));
+}
+
+// The command stops as soon as the copy has a record, and its source's password is then replaced.
+class PasswordReplacedMeanwhile : public testing::Test {
+ protected:
+  PasswordReplacedMeanwhile() {
+    rig.Fill(0, Rig::kKeys, "first");
+    rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  }
+
+  template <class T>
+  void Begin(Task<Result<T>> command) {
+    rig.desk().Spawn([](auto task, bool& succeeded) -> Task<> {
+      succeeded = (co_await task).has_value();
+    }(std::move(command), done));
+    ASSERT_TRUE(world.RunUntil([&] { return Copy().has_value(); }));
+  }
+  void Replace() {
+    rig.Change([&](catalog::Database& record) {
+      record.passwords = {catalog::HashPassword("new", 1, world.random())};
+    });
+  }
+  std::optional<catalog::Database> Copy() {
+    namespace layout = catalog::layout;
+    const auto id = world.consensus().Get(layout::NameKey("copy"));
+    if (!id) return std::nullopt;
+    const std::string key = layout::DatabaseKey(layout::FromValue<DbId>("", *id).value());
+    return layout::FromValue<catalog::Database>(key, world.consensus().Get(key).value()).value();
+  }
+
+  Rig rig;
+  sim::World& world = rig.world();
+  bool done = false;
+};
+
+TEST_F(PasswordReplacedMeanwhile, ARestoreNeverServesWithTheOldOne) {
+  Begin(Restore(rig.admin(), "copy", rig.desk().disk(), std::nullopt));
+  rig.desk().disk().Stall(1s);
+  world.RunFor(500ms);
+  Replace();
+  ASSERT_TRUE(world.RunUntil([&] { return Copy()->config.epoch > 0; }));
+  EXPECT_EQ(Copy()->passwords, rig.Record().passwords);
+  EXPECT_TRUE(world.RunUntil([&] { return done; }));
+}
+
+TEST_F(PasswordReplacedMeanwhile, ARestoreThatHasSentItsFilesEndsWithTheNewOne) {
+  Begin(Restore(rig.admin(), "copy", rig.desk().disk(), std::nullopt));
+  ASSERT_TRUE(world.RunUntil([&] { return Copy()->config.epoch > 0; }));
+  rig.desk().runtime().Pause();
+  Replace();
+  rig.desk().runtime().Resume();
+  ASSERT_TRUE(world.RunUntil([&] { return done; }));
+  EXPECT_EQ(Copy()->passwords, rig.Record().passwords);
+}
+
+TEST_F(PasswordReplacedMeanwhile, SoDoesAClone) {
+  Begin(CloneDatabase(rig.admin(), "acme", "copy"));
+  rig.desk().runtime().Pause();
+  world.RunFor(1s);
+  Replace();
+  rig.desk().runtime().Resume();
+  ASSERT_TRUE(world.RunUntil([&] { return done; }));
+  EXPECT_EQ(Copy()->passwords, rig.Record().passwords);
 }
 
 // Only three hosts take replicas, and each comes first for one of three new databases.

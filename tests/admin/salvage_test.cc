@@ -47,6 +47,22 @@ TEST_F(Salvage, WaitsForAReplicaThatMayHaveTheFile) {
   EXPECT_THAT(lost.error().message, HasSubstr("host-2 did not answer"));
 }
 
+TEST_F(Salvage, WaitsForADiskThatIsNotMounted) {
+  for (std::size_t host = 0; host < 3; ++host) rig_.machine(host).Kill();
+  DamageCopies(2);
+  for (std::size_t host = 0; host < 3; ++host) rig_.Start(host, rig_.OptionsOf(host), {host / 2});
+  rig_.world().RunFor(20s);
+  const auto lost = rig_.world().Run(FindLostFiles(rig_.admin(), "acme"));
+  ASSERT_FALSE(lost);
+  EXPECT_THAT(lost.error().message, HasSubstr("host-2 no longer finds its data folder"));
+
+  rig_.machine(2).Kill();
+  rig_.Start(2);
+  rig_.world().RunFor(1min);
+  EXPECT_THAT(rig_.Must(FindLostFiles(rig_.admin(), "acme")), testing::IsEmpty());
+  rig_.ExpectFilled(0, Rig::kKeys, std::string(300, 'v'));
+}
+
 TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   DamageCopies(3);
   rig_.RestartEverything();  // Or a cache would answer for some of what is lost.
@@ -66,6 +82,31 @@ TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, lost.size());
   for (const auto& [key, value] : expected) EXPECT_EQ(rig_.Do(0, {"GET", key}), value) << key;
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
+TEST_F(Salvage, CountsTheMembersThatGoWithAKey) {
+  const char* const fill = "for i = 1, 1000 do redis.call('HSET', KEYS[1], i, ARGV[1]) end";
+  for (const char* hash : {"a-hash", "z-hash"})
+    ASSERT_EQ(rig_.Do(0, {"EVAL", fill, "1", hash, std::string(1000, 'm')}), "(nil)");
+  rig_.Must(PurgeDatabase(rig_.admin(), "acme", true));
+  rig_.world().RunFor(1min);
+  for (std::size_t host = 0; host < 3; ++host) {
+    sim::Disk& disk = rig_.machine(host).disk();
+    for (const std::string& path : disk.Paths()) {
+      if (!path.starts_with("files/")) continue;
+      const bool of_members = disk.Contents(path).size() > kMiB;
+      for (std::size_t at = 4; at < 12; ++at) disk.FlipBit(path, at + (of_members ? 500'000 : 0));
+    }
+  }
+  rig_.RestartEverything();
+  ASSERT_TRUE(rig_.Settle());
+  rig_.Reconnect();
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  const SalvageReport report = rig_.Must(SalvageFiles(rig_.admin(), "acme", lost));
+  EXPECT_EQ(report.files, 2);
+  EXPECT_EQ(rig_.Do(0, {"HLEN", "a-hash"}), "0");
+  EXPECT_EQ(rig_.Do(0, {"HLEN", "z-hash"}), "1000");
+  EXPECT_THAT(report.lost_bytes, testing::AllOf(testing::Gt(1'000'000), testing::Lt(1'100'000)));
 }
 
 TEST_F(Salvage, EndsARewriteThatHasYetToMeetTheDamage) {

@@ -184,6 +184,25 @@ TEST_P(SalvagedCollections, ASortedSetThatLosesEveryPageKeepsEveryMember) {
   EXPECT_EQ(rig_.Do(0, {"EXISTS", "list", "stream"}), "0");
 }
 
+TEST_P(SalvagedCollections, TheLeavesThatAListDropsAreCounted) {
+  const auto body = [](engine::Transaction& transaction) -> Task<Result<>> {
+    const FamilyIndex hidden = transaction.hidden_family();
+    NEAP_CO_LET(const auto head, co_await transaction.Get(0, "list"));
+    const engine::KeyRange range = engine::MembersOf(collections::IdOf(head.value()).value());
+    NEAP_CO_LET(const engine::Page page,
+                co_await transaction.Scan(hidden, range, 1024, engine::Contents::kKeysAndValues));
+    for (const auto& [key, value] : page.items) {
+      const bool leaf = value.view().starts_with('\0');
+      if (IsPage(key.view()) && !leaf) transaction.Delete(hidden, key.view());
+    }
+    co_return {};
+  };
+  rig_.Must(rig_.replica(0).primary()->Serve({.writes = true}, body));
+  EXPECT_GT(rig_.Must(SalvageFiles(rig_.admin(), "acme", {})).lost_bytes,
+            kMembers * Member(0).size());
+  EXPECT_EQ(rig_.Do(0, {"EXISTS", "list"}), "0");
+}
+
 // Tenants are served between the giving up and the mending, for long if the command is cut off.
 TEST_P(SalvagedCollections, NothingThatIsRemovedBeforeTheMendingComesBack) {
   DamageBlocks();

@@ -51,6 +51,7 @@ Result<> ApplyFlag(const OldExpiriesFlag& given, std::vector<ExpiryQuestion>& qu
 }
 
 std::string DescribeTtl(const engine::Retention& retention) {
+  if (!retention.has_ttl()) return "no TTL now, but may have had one";
   return retention.default_ttl > 0s ? "a default TTL of " + FormatDuration(retention.default_ttl)
                                     : "a longest TTL of " + FormatDuration(retention.max_ttl);
 }
