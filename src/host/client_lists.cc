@@ -9,29 +9,12 @@ namespace {
 constexpr std::size_t kHostsAtOnce = 32;
 constexpr Duration kAskLimit = 1s;
 
-class Probe final : public io::Stream::Receiver {
- public:
-  void OnData(std::string_view /*bytes*/) override {}
-  void OnClosed(const Error& /*why*/) override { closed.NotifyAll(); }
-
-  Signal closed;
-};
-
-// Silence would prove nothing, since a host that is paused or cut off keeps its connections. Nor
-// would a refusal at its port for peers, which a firewall may close by itself.
-Task<bool> RefusesTenants(replication::Context& context, Address address) {
-  Probe probe;
-  const auto stream = context.network.Dial(address, io::Audience::kTenants);
-  stream->Start(probe);
-  co_await io::WaitAtMost(context.runtime, kAskLimit / 2, probe.closed);
-  co_return stream->refused();
-}
-
-Task<Result<>> AddClientsOf(replication::Context& context, const catalog::Node& host, DbId id,
+// A host that does not answer may have connections. Even a refusal may be a firewall's.
+Task<Result<>> AddClientsOf(replication::Context& context, const NodeName& host, DbId id,
                             std::string& lines, bool& incomplete) {
-  const Result<std::string> more = co_await context.Call(host.name, ListClients{id}, kAskLimit);
+  const Result<std::string> more = co_await context.Call(host, ListClients{id}, kAskLimit);
   if (!more) {
-    if (!co_await RefusesTenants(context, host.client)) incomplete = true;
+    incomplete = true;
     co_return {};
   }
   if (lines.size() + more->size() > redis::kMaxMessageBytes) {
@@ -50,9 +33,9 @@ Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Db
     co_return std::string(redis::kIncompleteListLine);
   std::string lines;
   bool incomplete = false;
-  std::vector<catalog::Node> hosts;
+  std::vector<NodeName> hosts;
   for (const auto& [name, node] : context.directory.nodes()) {
-    if (node.role == catalog::Role::kHost && name != context.self) hosts.push_back(node);
+    if (node.role == catalog::Role::kHost && name != context.self) hosts.push_back(name);
   }
   NEAP_CO_TRY(co_await ForEach(hosts.size(), kHostsAtOnce, [&](std::size_t i) {
     return AddClientsOf(context, hosts[i], id, lines, incomplete);

@@ -16,7 +16,7 @@ struct ListClients {
   DbId id{};
 };
 
-// The lines end with redis::kIncompleteListLine unless each of them answers or is not running.
+// The lines end with redis::kIncompleteListLine unless each of them answers.
 Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, DbId id);
 
 }  // namespace neap::host

@@ -230,7 +230,7 @@ void Host::ServePeers() {
   router_.Serve(handlers_);
   handlers_.On<ListClients>(
       [this](rpc::Channel&, ListClients request) -> Task<Result<std::string>> {
-        co_return tenants_.ListClients(request.id);
+        co_return co_await tenants_.ListClients(request.id);
       });
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });

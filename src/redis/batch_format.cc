@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/codec.h"
+#include "redis/buffer.h"
 
 namespace neap::redis {
 namespace {
@@ -21,6 +22,7 @@ void AppendFooter(const Footer& footer, std::string& result) {
   const auto size = static_cast<std::uint32_t>(result.size() - start);
   result.append(kSizeBytes, '\0');
   boost::endian::store_little_u32(SizeField(result), size);
+  Trim(result);  // Of replies that were taken back.
 }
 
 std::size_t RepliesBytes(std::string_view result) {
@@ -35,7 +37,7 @@ Result<Footer> TakeFooter(std::string& result, std::size_t start) {
     const std::size_t size = boost::endian::load_little_u32(SizeField(result));
     if (size <= end - start) {
       auto footer = Decode<Footer>(Bytes(nullptr, {&result[end - size], size}));
-      result.resize(end - size);
+      Truncate(result, end - size);
       if (footer) return footer;
     }
   }

@@ -19,10 +19,15 @@ void Recycle(Container& container) {
   if (container.capacity() * sizeof(container[0]) > kKeptBytes) container.shrink_to_fit();
 }
 
+// Frees what is left of a longer text.
+inline void Trim(std::string& out) {
+  if (out.capacity() > 2 * out.size() + kKeptBytes) out.shrink_to_fit();
+}
+
 // Cuts off a reply that is not to be sent, and frees what it took.
 inline void Truncate(std::string& out, std::size_t size) {
   out.resize(size);
-  if (out.capacity() > 2 * size + kKeptBytes) out.shrink_to_fit();
+  Trim(out);
 }
 
 // A string that can be lent out as Bytes, and is used again if the borrower has let go.

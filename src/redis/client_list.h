@@ -1,13 +1,28 @@
-// redis/client_list.h: how CLIENT LIST says that it lacks some host's connections.
+// redis/client_list.h: CLIENT LIST, which shows a tenant its connections to every host.
 #pragma once
 
+#include <string>
 #include <string_view>
+
+#include "base/ids.h"
+#include "base/task.h"
+#include "redis/text.h"
 
 namespace neap::redis {
 
-// Its last line then. An error would stop RQ's workers from starting while any host is away, and a
-// line of another form would break the clients that parse the list.
+struct Commons;
+struct Session;
+
+// The last line of a list that may lack some. An error would stop RQ's workers from starting while
+// any host is away, and a line of another form would break the clients that parse the list.
 inline constexpr std::string_view kIncompleteListLine =
     "id=0 addr=?:0 name= db=0 user= resp=2 incomplete=1\n";
+
+// Its line in the list. It must be logged in.
+[[nodiscard]] std::string DescribeClient(const Session& session);
+// The lines of the database's connections to this host.
+Task<std::string> DescribeClients(const Commons& commons, DbId db);
+// `filter` is what follows LIST.
+Task<> ListClients(Session& session, Args filter);
 
 }  // namespace neap::redis

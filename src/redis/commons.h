@@ -21,6 +21,7 @@ namespace neap::redis {
 
 using ConnectionId = std::uint64_t;
 
+struct ClientListing;
 struct Session;
 
 // A tenant, while it has connections to this host.
@@ -29,7 +30,12 @@ struct Presence {
 
   std::shared_ptr<tenancy::Share> share;
   std::map<ConnectionId, const Session*> sessions;
-  Semaphore listing{1};  // CLIENT LIST calls every host, so its connections take turns.
+  // CLIENT LIST calls every host. So one list is gathered at a time, for all who have asked by
+  // then.
+  Semaphore listing{1};
+  std::weak_ptr<ClientListing> next_listing;
+  // Subscribers, by how many bytes they had unread at their last message.
+  std::map<std::pair<std::size_t, ConnectionId>, Session*> laggards;
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
 };

@@ -231,7 +231,8 @@ Task<> Connection::EndTurn() {
 
 // Generous, because many clients write a whole pipeline before they read any of its replies.
 std::size_t Connection::max_unsent_bytes() const {
-  return std::min(kMaxMessageBytes, session_.seat.replies.most_bytes() - kGuaranteedBytes / 2);
+  const std::size_t most = session_.seat.replies.most_bytes() - kGuaranteedBytes / 2;
+  return std::clamp(most - std::min(most, spent_bytes_), kGuaranteedBytes / 2, kMaxMessageBytes);
 }
 
 // Sends what there is, and returns once the client has taken enough of it, or has been abandoned.
@@ -264,6 +265,14 @@ Task<> Connection::AwaitHangUp() {
     co_await session_.wake.Wait();
 }
 
+// Its other buffers go at the end of this turn of the loop.
+void Connection::CutOff() {
+  abandoned_ = session_.quitting = true;
+  Recycle(session_.subscriptions.messages);
+  session_.seat.replies.Hold(0);
+  finished_();
+}
+
 void Connection::Flush() {
   std::string& out = session_.out.text();
   if (std::string& messages = session_.subscriptions.messages; !messages.empty()) {
@@ -271,20 +280,27 @@ void Connection::Flush() {
   }
   // Behind a slow reader, small replies are joined rather than queued one by one.
   if (!out.empty() && (stream_->unsent_bytes() == 0 || out.size() >= kGuaranteedBytes / 2)) {
-    const std::size_t size = out.size();
+    if (stream_->unsent_bytes() > 0 && out.size() < kGradualBytes) out.shrink_to_fit();
+    const Written write{out.size(), out.capacity()};
     stream_->Write(session_.out.Share());
     session_.out.Reset();
     // A client that has gone may have left thousands of large reads. Small commands are finished.
-    if (size >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;
-    if (stream_->unsent_bytes() > 0) written_bytes_ += writes_.emplace_back(size);
+    if (write.size_bytes >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;
+    if (stream_->unsent_bytes() > 0) {
+      writes_.push_back(write);
+      written_.size_bytes += write.size_bytes;
+      written_.memory_bytes += write.memory_bytes;
+    }
   }
-  while (!writes_.empty() && written_bytes_ - writes_.front() >= stream_->unsent_bytes()) {
-    written_bytes_ -= writes_.front();
+  const std::size_t unsent = stream_->unsent_bytes();
+  while (!writes_.empty() && written_.size_bytes - writes_.front().size_bytes >= unsent) {
+    written_.size_bytes -= writes_.front().size_bytes;
+    written_.memory_bytes -= writes_.front().memory_bytes;
     writes_.pop_front();
   }
   // It may have come back from a desk with bytes of the desk's to send.
-  session_.seat.replies.Hold(std::max(written_bytes_, stream_->unsent_bytes()) +
-                             session_.out.text().size());
+  spent_bytes_ = std::max(written_.memory_bytes, unsent) - unsent;
+  session_.seat.replies.Hold(unsent + spent_bytes_ + session_.out.text().size());
   std::ignore = session_.seat.requests.TryHold(request_bytes());
   TimeLogin();
 }

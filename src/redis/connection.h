@@ -30,9 +30,10 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   void OnClosed(const Error& why) override;
 
   [[nodiscard]] std::size_t input_bytes() const override { return parser_.unparsed_bytes(); }
-  [[nodiscard]] std::size_t written_bytes() const override { return written_bytes_; }
+  [[nodiscard]] std::size_t written_bytes() const override { return written_.memory_bytes; }
   Task<bool> AwaitReader(std::size_t max_unsent_bytes) override;
   Task<> AwaitHangUp() override;
+  void CutOff() override;
   [[nodiscard]] Attendance& attendance() override { return attendance_; }
 
   Task<> Serve();
@@ -66,9 +67,14 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   bool input_ended_ = false;
   bool abandoned_ = false;  // It stopped reading, so nothing more is done for it.
   bool seen_broken_ = false;
-  // The sizes of the writes that are not all sent. Each stays in memory whole until it is.
-  std::list<std::size_t> writes_;
-  std::size_t written_bytes_ = 0;
+  // The writes that are not all sent. Each one's buffer stays in memory whole until it is.
+  struct Written {
+    std::size_t size_bytes = 0;
+    std::size_t memory_bytes = 0;
+  };
+  std::list<Written> writes_;
+  Written written_;              // Their sum.
+  std::size_t spent_bytes_ = 0;  // The part of their memory that had nothing to send at Flush.
   // For the request that is arriving.
   bool awaited_intake_ = false;
   bool making_room_ = false;  // Its claim covers bytes that have yet to come.

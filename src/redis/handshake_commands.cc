@@ -11,8 +11,6 @@ namespace {
 constexpr std::string_view kNoUser = "default";
 // Slows guessing, and the catalog lookups that wrong names cause.
 constexpr Duration kWrongPasswordDelay = 20ms;
-// With its wait for the tenant's other listings.
-constexpr Duration kListingLimit = 3s;
 
 Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
                                                  std::string_view password) {
@@ -157,31 +155,8 @@ Task<> Select(Session& session, Args args) {
   session.reply().Ok();
 }
 
-Task<Result<std::string>> GatherClients(Session& session) {
-  const Semaphore::Permit turn = co_await session.seat.presence().listing.Acquire();
-  const DbId db = session.tenant->id();
-  NEAP_CO_LET(const std::string elsewhere,
-              co_await session.commons.backend.ListClientsElsewhere(db));
-  co_return DescribeClients(session.commons, db) + elsewhere;
-}
-
-Task<> ListClients(Session& session) {
-  // Its own unread replies are no reason to refuse this one.
-  if (!co_await session.pipe.AwaitReader(kGuaranteedBytes / 2)) co_return;
-  Result<std::string> lines =
-      co_await io::WithTimeout(session.commons.runtime, kListingLimit, GatherClients(session));
-  if (!lines && lines.error().kind != ErrorKind::kInvalid) {
-    lines = DescribeClients(session.commons, session.tenant->id()).append(kIncompleteListLine);
-  }
-  if (!lines) co_return session.reply().Error(NotDone(lines.error()));
-  Buffer& replies = session.seat.replies;
-  if (const std::size_t bytes = session.unread_bytes() + lines->size(); !replies.TryHold(bytes))
-    co_return session.reply().Error(session.OutOfMemory(replies.Refusal(bytes)));
-  session.reply().Text(*lines);
-}
-
 Task<> Client(Session& session, Args args) {
-  if (IsWord(args[1], "list") && args.size() == 2) co_return co_await ListClients(session);
+  if (IsWord(args[1], "list")) co_return co_await ListClients(session, args.subspan(2));
   Writer reply = session.reply();
   const Profile& profile = session.profile;
   if (IsWord(args[1], "id") && args.size() == 2) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "redis/client_list.h"
 #include "redis/connection.h"
 #include "redis/limits.h"
 
@@ -98,7 +99,9 @@ Task<> Server::Drain() {
   return lobby_->Drain();
 }
 
-std::string Server::ListClients(DbId db) const { return DescribeClients(lobby_->commons, db); }
+Task<std::string> Server::ListClients(DbId db) const {
+  return DescribeClients(lobby_->commons, db);
+}
 
 Counters Server::counters() const {
   Counters counters = lobby_->commons.counters;

@@ -61,7 +61,7 @@ class Server {
   Task<> Drain();
 
   // CLIENT LIST's lines for the database's connections to this server.
-  [[nodiscard]] std::string ListClients(DbId db) const;
+  Task<std::string> ListClients(DbId db) const;
 
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] DeskCounters desk_counters() const;

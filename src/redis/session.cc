@@ -153,22 +153,6 @@ std::string NotDone(const Error& error) {
   return fmt::format("{} {}", passing ? "TRYAGAIN" : "ERR", error.message);
 }
 
-// RQ needs some address.
-std::string DescribeClient(const Session& session) {
-  const Profile& profile = session.profile;
-  return fmt::format("id={} addr=?:0 name={} db={} user={} resp={}\n", session.seat.id(),
-                     profile.name, profile.family, session.tenant->name(),
-                     profile.protocol == Protocol::kResp3 ? 3 : 2);
-}
-
-std::string DescribeClients(const Commons& commons, DbId db) {
-  std::string lines;
-  if (const auto found = commons.present.find(db); found != commons.present.end()) {
-    for (const auto& [id, session] : found->second.sessions) lines += DescribeClient(*session);
-  }
-  return lines;
-}
-
 Session::~Session() { LogOut(); }
 
 std::optional<Access> Session::Batchable(Args args) const {

@@ -60,6 +60,7 @@ struct Subscriptions {
   std::multimap<pubsub::Topic, std::string_view> announced;
   std::shared_ptr<pubsub::Member> member;  // Of its host's listener.
   std::string messages;                    // They wait here while a reply is being written.
+  std::size_t ranked_bytes = 0;            // Its place in Presence::laggards, if it has one.
 };
 
 // The fields are for the commands in session_commands.h.
@@ -75,6 +76,8 @@ struct Session {
     virtual Task<bool> AwaitReader(std::size_t max_unsent_bytes) = 0;
     // Sends `out`, and waits until the client has gone or the host is draining.
     virtual Task<> AwaitHangUp() = 0;
+    // Closes it without sending the rest, and gives its replies' memory back to the tenant.
+    virtual void CutOff() = 0;
     [[nodiscard]] virtual Attendance& attendance() = 0;
 
    protected:
@@ -150,11 +153,6 @@ struct Session {
   Signal wake;                 // For the connection: there is something to read or to send.
   bool quitting = false;
 };
-
-// Its line in CLIENT LIST. It must be logged in.
-[[nodiscard]] std::string DescribeClient(const Session& session);
-// The lines of all of the database's connections to this host.
-[[nodiscard]] std::string DescribeClients(const Commons& commons, DbId db);
 
 // The reply for something that surely was not done.
 [[nodiscard]] std::string NotDone(const Error& error);

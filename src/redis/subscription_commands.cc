@@ -53,13 +53,41 @@ Task<> WatchPrimary(Commons& commons, const Presence& presence, std::string name
   }
 }
 
+void Rank(Session& session, std::size_t unread_bytes) {
+  std::size_t& ranked = session.subscriptions.ranked_bytes;
+  if (ranked > 0) session.seat.presence().laggards.erase({ranked, session.seat.id()});
+  ranked = unread_bytes > kGuaranteedBytes ? unread_bytes : 0;
+  if (ranked > 0) session.seat.presence().laggards[{ranked, session.seat.id()}] = &session;
+}
+
+// A message can't wait for memory. If the share is full, those who are furthest behind make room.
+bool MakeRoom(Session& session, std::size_t unread_bytes) {
+  const auto& laggards = session.seat.presence().laggards;
+  while (unread_bytes > kGuaranteedBytes && unread_bytes > session.seat.replies.most_bytes()) {
+    if (laggards.empty()) return false;
+    Session& last = *laggards.rbegin()->second;
+    if (last.subscriptions.ranked_bytes <= unread_bytes) return false;
+    const std::size_t behind = last.subscriptions.size() > 0 ? last.unread_bytes() : 0;
+    if (behind < last.subscriptions.ranked_bytes) {
+      Rank(last, behind);
+      continue;
+    }
+    if (!last.quitting) ++session.commons.counters.limit_refusals;
+    Rank(last, 0);
+    last.pipe.CutOff();
+  }
+  session.seat.replies.Hold(unread_bytes);
+  Rank(session, unread_bytes);
+  return true;
+}
+
 // A client that is too far behind is disconnected, as in Redis.
 void Deliver(Session& session, const Topic& topic, std::string_view channel,
              std::string_view text) {
   if (session.quitting) return;
   const std::size_t unread =
       session.unread_bytes() + topic.name.size() + channel.size() + text.size();
-  if (unread > kMaxMessageBytes || !session.seat.replies.TryHold(unread)) {
+  if (unread > kMaxMessageBytes || !MakeRoom(session, unread)) {
     Rare<"redis: a subscriber fell behind">();
     ++session.commons.counters.limit_refusals;
     session.quitting = true;
@@ -290,6 +318,7 @@ Task<bool> FinishListening(Session& session) {
 }
 
 void UnsubscribeFromAll(Session& session) {
+  Rank(session, 0);
   const Subscriptions ended = std::exchange(session.subscriptions, {});
   if (ended.member && !ended.member->gone) ListenerOf(session).Dismiss(*ended.member);
   if (ended.size() > 0) UpdatePresence(session);

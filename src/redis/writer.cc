@@ -25,9 +25,15 @@ void Writer::Double(double number) {
 
 void Writer::Text(std::string_view text, std::string_view format) {
   if (!resp3_) return Bulk(text);
+  BeginText(text.size(), format);
+  out_.append(text).append("\r\n");
+}
+
+void Writer::BeginText(std::size_t size, std::string_view format) {
+  if (!resp3_) return Line('$', size);
   const std::string label = fmt::format("{:<3}:", format.substr(0, 3));
-  Line('=', label.size() + text.size());
-  out_.append(label).append(text).append("\r\n");
+  Line('=', label.size() + size);
+  out_.append(label);
 }
 
 }  // namespace neap::redis

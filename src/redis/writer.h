@@ -54,6 +54,8 @@ class Writer {
   void Double(double number);
   // Lines meant for a person. RESP3 names their format in three letters.
   void Text(std::string_view text, std::string_view format = "txt");
+  // For a text that is then given to Raw in pieces, and followed by "\r\n".
+  void BeginText(std::size_t size, std::string_view format = "txt");
   void Null() { out_.append(resp3_ ? "_\r\n" : "$-1\r\n"); }
   void NullArray() { out_.append(resp3_ ? "_\r\n" : "*-1\r\n"); }
   void Boolean(bool truth) { resp3_ ? Raw(truth ? "#t\r\n" : "#f\r\n") : Integer(truth ? 1 : 0); }
