@@ -81,7 +81,7 @@ Task<Result<>> ListPending(Call& call) {
   std::int64_t listed = 0;
   NEAP_CO_TRY(co_await stream.ForEach(ranks, Direction::kUp, [&](const Item& item) {
     const auto pending = Stream::Parse<Stream::Pending>(item.value);
-    const std::int64_t idle = std::max(call.now() - pending.delivered, 0ms).count();
+    const std::int64_t idle = IdleTime(call, pending.delivered).count();
     if (idle < least_idle) return true;
     call.reply.Array(4);
     call.reply.Bulk(TextOf(shelf.IdOf(item)));
@@ -108,7 +108,8 @@ struct Claim {
       NEAP_CO_TRY(co_await stream.Acknowledge(group, id));
       co_return Outcome::kDeleted;
     }
-    if (pending ? call.now() - pending->delivered < least_idle : !forces) co_return Outcome::kLeft;
+    if (pending ? IdleTime(call, pending->delivered) < least_idle : !forces)
+      co_return Outcome::kLeft;
     const std::uint64_t count = (pending ? pending->deliveries : 1) + (only_ids ? 0 : 1);
     NEAP_CO_TRY(co_await See(call, stream, group, call.args[3]));
     NEAP_CO_TRY(co_await stream.Assign(

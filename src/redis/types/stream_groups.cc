@@ -160,7 +160,7 @@ Task<Result<>> DescribeConsumers(Call& call, Stream& stream, std::string_view na
     Field(call.reply, "name", shelf.NameOf(item));
     Field(call.reply, "pending", pending.size());
     Field(call.reply, "idle",
-          (call.now() - Stream::Parse<Stream::Consumer>(item.value).seen).count());
+          IdleTime(call, Stream::Parse<Stream::Consumer>(item.value).seen).count());
   }
   co_return {};
 }

@@ -46,6 +46,10 @@ struct Extent {
 Task<Result<Stream::Group>> GetGroup(Stream& stream, std::string_view key, std::string_view group,
                                      std::string_view context = "");
 [[nodiscard]] Result<> CheckName(std::string_view name);
+// Zero if a clock that was fast gave `since`, and has been put right.
+[[nodiscard]] inline std::chrono::milliseconds IdleTime(const Call& call, engine::Expiry since) {
+  return std::max(call.now() - since, 0ms);
+}
 // Notes that the consumer was seen now, and makes it if need be.
 Task<Result<>> See(Call& call, Stream& stream, std::string_view group, std::string_view consumer);
 
