@@ -189,16 +189,19 @@ Task<Result<>> AwaitChange(Call& call) {
   co_return {};
 }
 
-Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
-                             std::string argument) {
-  PendingBatch steps;
-  steps.Add(access, 0, std::array<std::string_view, 2>{step, argument});
-  Batch batch = steps.Seal({.room_bytes = kMaxMessageBytes});
+Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch) {
   batch.operations = batch.room_bytes = 0;
   std::string out;
   NEAP_CO_TRY(co_await tenant.Run(batch, out, nullptr));
   NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
   co_return Aside{Bytes(std::move(out)), std::move(footer)};
+}
+
+Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
+                             std::string argument) {
+  PendingBatch steps;
+  steps.Add(access, 0, std::array<std::string_view, 2>{step, argument});
+  co_return co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes}));
 }
 
 Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {

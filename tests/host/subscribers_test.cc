@@ -101,6 +101,51 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
   EXPECT_EQ(again.Receive(), "[message news heard]");
 }
 
+class NewSubscribers : public Subscribers, public ::testing::WithParamInterface<Format> {
+ protected:
+  Tenant& BeginToSubscribe() {
+    cluster_.machine(kForwarder).runtime().set_format(GetParam());
+    Tenant& subscriber = Connect();
+    SlowTheForwarder();
+    subscriber.Send({"SUBSCRIBE", "news"});
+    const std::uint64_t& logged = cluster_.replicas(0).context().engines.counters.logged_bytes;
+    EXPECT_TRUE(world_.RunUntil([&logged, before = logged] { return logged > before; }));
+    return subscriber;
+  }
+  static std::string HeardAfterConfirmation(Tenant& subscriber) {
+    const std::string first = subscriber.Receive(30s);
+    return first == "[subscribe news 1]" ? subscriber.Receive(30s) : first;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, NewSubscribers, ::testing::Values(Format::kV3, Format::kV4));
+
+TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
+  Tenant& subscriber = BeginToSubscribe();
+  cluster_.machine(kForwarder).runtime().PauseWithClocks();
+  ASSERT_EQ(Publish("news", "missed"), "1");
+  world_.RunFor(35s);
+  cluster_.machine(kForwarder).runtime().Resume();
+  EXPECT_EQ(HeardAfterConfirmation(subscriber), "(closed)");
+}
+
+TEST_P(NewSubscribers, OneIsClosedIfTheOnlyClockLeapt) {
+  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(cluster_.Settle());
+  Tenant& subscriber = BeginToSubscribe();
+  cluster_.machine(0).runtime().SetClockError(10min);
+  ASSERT_EQ(Publish("news", "missed"), "0");
+  cluster_.machine(0).runtime().SetClockError(0s);
+  EXPECT_EQ(HeardAfterConfirmation(subscriber), "(closed)");
+}
+
+TEST_P(NewSubscribers, OneStaysIfNothingGoesWrong) {
+  Tenant& subscriber = BeginToSubscribe();
+  world_.RunFor(2min);
+  ASSERT_EQ(Publish("news", "heard"), "1");
+  EXPECT_EQ(HeardAfterConfirmation(subscriber), "[message news heard]");
+}
+
 TEST_F(Subscribers, AnOutageOfHalfAMinuteCostsNothingAndALongOneIsNotHidden) {
   Tenant& subscriber = Subscribe("news");
   for (const Duration outage : {29s, 70s}) {

@@ -1,11 +1,14 @@
 #include "redis/pubsub/listener.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "base/rare.h"
 #include "clock/reading.h"
 #include "redis/blocking.h"
+#include "redis/limits.h"
+#include "redis/pending_batch.h"
 
 namespace neap::redis::pubsub {
 namespace {
@@ -16,6 +19,19 @@ constexpr Duration kPause = 200ms;
 constexpr Duration kStint = 100ms;
 // A subscription that has waited this long shares the fate of whatever fails before it.
 constexpr Duration kRequestPatience = 1s;
+
+// A primary of format 3 has no other way to tell its time while clocks disagree, or after they have
+// been set back.
+Task<Result<Instant>> AskTimeOfWait(Tenant& tenant, std::string absent_key) {
+  PendingBatch steps;
+  steps.Add(Access::kRead, 0,
+            std::array<std::string_view, 6>{"xread", "block", "1", "streams", absent_key, "$"});
+  NEAP_CO_LET(
+      const Aside answer,
+      co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes, .may_wait = true})));
+  if (answer.footer.blocked) co_return answer.footer.blocked->vigil.since;
+  co_return Fail(ErrorKind::kUnavailable, "its primary cannot tell the time for now");
+}
 
 }  // namespace
 
@@ -46,7 +62,6 @@ Task<> Listener::Serve() {
     if (!roster_.has_topics()) {
       through_.reset();
       renewal_.reset();
-      sighting_.reset();
     }
     for (const Uptime end = runtime_.Now() + kStint; !requests_.empty() && runtime_.Now() < end;) {
       co_await Grant(TakeRequests());
@@ -90,6 +105,12 @@ Task<> Listener::Grant(std::vector<Request> requests) {
   }
   const Uptime sent = runtime_.Now();
   Result<std::uint64_t> last;
+  // The first fetch needs a time to compare with, from before anything that could expire.
+  if (!through_ && !lasts.empty()) {
+    const Result<Instant> time = co_await AskTime();
+    if (time) sighting_ = {sent, *time, sent};
+    if (!time) last = Failure(time.error());
+  }
   for (auto next = lasts.begin(); last && next != lasts.end();) {
     auto first = next;
     std::vector<Topic> topics;
@@ -186,7 +207,11 @@ Task<Result<>> Listener::FetchSome() {
   NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(fetch)));
   fetched->reply = std::move(answer.reply);
   NEAP_CO_LET(fetched->delivery, Decode<Delivery>(fetched->reply));
-  if (const std::optional<Instant> time = fetched->delivery.time) CountUnseenTime(sent, *time);
+  std::optional<Instant> time = fetched->delivery.time;
+  if (!time) {
+    NEAP_CO_LET(time, co_await AskTime());
+  }
+  CountUnseenTime(sent, *time);
   if (!Vouches(fetched->delivery.unbroken ? kTrustedLife : kTrustedMessageLife)) {
     CutOffAll();
     co_return {};
@@ -198,17 +223,26 @@ Task<Result<>> Listener::FetchSome() {
   co_return {};
 }
 
+Task<Result<Instant>> Listener::AskTime() {
+  if (runtime_.format() < Format::kV4)
+    co_return co_await AskTimeOfWait(*tenant_, fmt::format(":listener:{}", id_));
+  const Fetch nothing{id_, UINT64_MAX - 1, true};
+  NEAP_CO_LET(const Aside answer,
+              co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(nothing)));
+  NEAP_CO_LET(const auto delivery, Decode<Delivery>(answer.reply));
+  if (delivery.time) co_return *delivery.time;
+  co_return Fail(ErrorKind::kUnknown, "the primary's answer is malformed");
+}
+
 // Registrations and messages expire by the database's time. That outruns this host's count if its
 // clocks stood still, or the only clock leapt. A renewal since the last fetch may have come too
 // late.
 void Listener::CountUnseenTime(Uptime sent, Instant time) {
-  if (sighting_) {
-    const Duration unseen = time - sighting_->time - (runtime_.Now() - sighting_->sent);
-    if (unseen > clock::kSlack) {
-      renewed_ = sighting_->renewed - unseen;
-      caught_up_ -= unseen;
-      renewal_.reset();
-    }
+  const Duration unseen = time - sighting_.time - (runtime_.Now() - sighting_.sent);
+  if (unseen > clock::kSlack) {
+    renewed_ = sighting_.renewed - unseen;
+    caught_up_ -= unseen;
+    renewal_.reset();
   }
   sighting_ = {sent, time, renewed_};
 }

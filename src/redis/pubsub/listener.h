@@ -51,7 +51,7 @@ class Listener {
     Uptime began;
     Topic next;
   };
-  // As of a fetch.
+  // As of a fetch, or of just before the first registration.
   struct Sighting {
     Uptime sent;
     Instant time;  // The database's.
@@ -67,6 +67,7 @@ class Listener {
   Task<Result<>> Renew();
   Task<> Restate();
   Task<Result<>> FetchSome();
+  Task<Result<Instant>> AskTime();
   void CountUnseenTime(Uptime sent, Instant time);
   void ReleaseLeavers();
   void OnFailure(const Error& error);
@@ -92,7 +93,7 @@ class Listener {
   Uptime caught_up_{};                    // Each message from before then has been fetched.
   std::optional<Blocked> seen_;           // By the last fetch, if that was all there was.
   decltype(Blocked::digests) watched_;    // By the last wait. If they stand, it was fruitless.
-  std::optional<Sighting> sighting_;
+  Sighting sighting_;
   bool fetch_failed_ = false;
 
   Signal wake_;
