@@ -36,8 +36,9 @@ constexpr std::size_t kUnindexedBytes = 8 * kKiB;
 // Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
 constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 
-// With the leeway that a lag leaves out, no key is served 0.2 s after its end.
-constexpr Duration kUnnoticedLag = 150ms;
+// With the leeway that a lag leaves out, and a right clock's error, no key is served 0.2 s after
+// its end.
+constexpr Duration kUnnoticedLag = 100ms;
 
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
@@ -356,6 +357,7 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
 
 Task<Result<Tally>> Attempt::CountAll(FamilyIndex family, std::string ticket) {
   NEAP_CO_LET(const Census::Ticket parsed, census_.Parse(ticket));
+  time_use_.NoteCount(ticket.empty());
   std::optional<Census::Total> total;
   // The census may need the writers' turn.
   if (series_.hold == Hold::kNobody) {
@@ -595,6 +597,15 @@ Result<> Attempt::CheckAlive() const {
   if (lag_ <= kUnnoticedLag || first_to_expire_ > ToExpiry(now_ + lag_ - kUnnoticedLag)) return {};
   Rare<"engine: a key may have expired while clocks disagree">();
   return ClocksDiffer("tell whether a key has expired", lag_);
+}
+
+Instant Attempt::RightUntil() const {
+  const Instant assumed = now_ + lag_ + clock::kLeeway;
+  if (time_use_.needs_true_time()) return assumed;
+  if (time_use_.continues_count() || first_to_expire_ >= ToExpiry(Instant::max() - 1s)) {
+    return Instant::max();
+  }
+  return std::max<Instant>(assumed, first_to_expire_ + kUnnoticedLag + clock::kLeeway);
 }
 
 bool Attempt::Backdated() const {

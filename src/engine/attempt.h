@@ -43,7 +43,7 @@ class Attempt final : public Transaction, public internal::Linked {
           Census& census, Meter& meter, Series& series);
 
   [[nodiscard]] Instant now() const override {
-    time_use_.NoteTold();
+    time_use_.NoteTimeOfDay();
     return PeekTime();
   }
   [[nodiscard]] Instant PeekTime() const override { return now_ + std::min(lag_, Duration{}); }
@@ -139,6 +139,8 @@ class Attempt final : public Transaction, public internal::Linked {
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
   // it stores could not be kept.
   [[nodiscard]] Result<> CheckAlive() const;
+  // Its result is right if its request came by this time of day. Instant::max() if by any.
+  [[nodiscard]] Instant RightUntil() const;
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
 

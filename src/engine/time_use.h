@@ -17,6 +17,10 @@ class TimeUse {
  public:
   // Its time may have gone into a reply or a value.
   void NoteTold() { told_ = true; }
+  // Likewise, and as the time of day, where a number that rises would not have done.
+  void NoteTimeOfDay() { told_ = needs_true_time_ = true; }
+  // A count takes several transactions, and has the time of its first.
+  void NoteCount(bool first) { (first ? needs_true_time_ : continues_count_) = true; }
   // An expiry that counts from its time.
   void NoteLife(table::Expiry expiry) { Add(lives_, expiry); }
   // One that must stay as it is: it was stored before, or a client knows it as a time of day.
@@ -24,6 +28,8 @@ class TimeUse {
 
   [[nodiscard]] bool told() const { return told_; }
   [[nodiscard]] bool has_lives() const { return !lives_.empty(); }
+  [[nodiscard]] bool needs_true_time() const { return needs_true_time_ || has_lives(); }
+  [[nodiscard]] bool continues_count() const { return continues_count_; }
   // Whether it can't be made to look as if it had run later. Commands pass expiries from key to
   // key, so a life that ends together with a fixed expiry can't be told from that.
   [[nodiscard]] bool Dated() {
@@ -48,6 +54,8 @@ class TimeUse {
   }
 
   bool told_ = false;
+  bool needs_true_time_ = false;
+  bool continues_count_ = false;
   Expiries lives_;
   Expiries fixed_;
 };
