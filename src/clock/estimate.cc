@@ -24,26 +24,17 @@ std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Rea
 Reading Estimate::Hear(Uptime now, const Reading& own, std::span<const Reading> peers) {
   const Duration elapsed = now - std::exchange(reckoned_, now);
   earliest_ += AtLeast(elapsed);
-  if (latest_) *latest_ += AtMost(elapsed);
-  if (peers.empty()) return {earliest_, latest_.value_or(std::max(earliest_, own.latest))};
+  if (peers.empty()) return {earliest_, std::max(earliest_, own.latest)};
 
   // Two clocks outvote the reckoning.
-  const auto outvoted = [&](bool (Estimate::*outside)(const Reading&) const) {
-    const auto disagrees = std::bind_front(outside, this);
-    return std::ranges::count_if(peers, disagrees) + (disagrees(own) ? 1 : 0) >= 2;
-  };
+  const auto behind = std::bind_front(&Estimate::Behind, this);
+  const bool outvoted = std::ranges::count_if(peers, behind) + (behind(own) ? 1 : 0) >= 2;
   const Reading heard = Compare(own, peers);
-  if (outvoted(&Estimate::Ahead)) latest_.reset();
-  earliest_ = outvoted(&Estimate::Behind) ? heard.earliest : std::max(earliest_, heard.earliest);
-  latest_ = std::max(earliest_, std::min(latest_.value_or(heard.latest), heard.latest));
-  return {earliest_, *latest_};
+  earliest_ = outvoted ? heard.earliest : std::max(earliest_, heard.earliest);
+  return {earliest_, std::max(earliest_, heard.latest)};
 }
 
 bool Estimate::Behind(const Reading& clock) const { return clock.latest + kSlack < earliest_; }
-
-bool Estimate::Ahead(const Reading& clock) const {
-  return latest_ && clock.earliest - kSlack > *latest_;
-}
 
 // The earliest is this host's time if a second clock agrees, but no more than the leeway past that.
 // Otherwise it is the latest that two clocks have passed.
@@ -54,10 +45,8 @@ Reading Estimate::Compare(const Reading& own, std::span<const Reading> peers) co
   const Instant agreed = seconded ? std::clamp(own.earliest, second, first + kLeeway) : first;
   if (peers.size() > 1) return {agreed, std::clamp(own.latest, second_late, first_late)};
 
-  const bool own_wrong = Behind(own) || Ahead(own);
-  if (own_wrong == (Behind(peers[0]) || Ahead(peers[0]))) {
-    return {agreed, std::max(own.latest, first_late)};
-  }
+  const bool own_wrong = Behind(own);
+  if (own_wrong == Behind(peers[0])) return {agreed, std::max(own.latest, first_late)};
   Rare<"clock: the time since boot decided between two clocks">();
   return own_wrong ? peers[0] : own;
 }

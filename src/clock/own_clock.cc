@@ -1,6 +1,7 @@
 #include "clock/own_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/rare.h"
 
@@ -14,7 +15,11 @@ bool Agree(Instant a, Instant b) { return std::chrono::abs(a - b) < kTolerance; 
 Reading OwnClock::Read(Uptime now, Instant wall) {
   const Instant boot_time = wall - now.time_since_epoch();
   const bool same_step = doubted_ && Agree(boot_time, doubted_->boot_time);
-  if (Agree(boot_time, believed_) || (same_step && now - doubted_->seen >= kDoubt)) {
+  // After a pause, a small step back may be drift. Its old reading would draw lives out.
+  const Duration unread = now - std::exchange(read_, now);
+  const bool drifted =
+      !doubted_ && boot_time < believed_ && believed_ - boot_time <= unread - AtLeast(unread);
+  if (Agree(boot_time, believed_) || drifted || (same_step && now - doubted_->seen >= kDoubt)) {
     if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
     believed_ = boot_time;
     doubted_.reset();

@@ -18,7 +18,7 @@ inline constexpr Duration kDoubt = 2s;
 class OwnClock {
  public:
   // Each call is given the time since boot, and what the wall clock reads.
-  OwnClock(Uptime now, Instant wall) : believed_(wall - now.time_since_epoch()) {}
+  OwnClock(Uptime now, Instant wall) : believed_(wall - now.time_since_epoch()), read_(now) {}
 
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
   Reading Read(Uptime now, Instant wall);
@@ -36,6 +36,7 @@ class OwnClock {
   };
 
   Instant believed_;  // What the clock read at boot. It changes only when the clock steps.
+  Uptime read_;
   std::optional<Step> doubted_;
   bool seconded_ = false;
   Duration error_{};

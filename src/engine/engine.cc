@@ -283,6 +283,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
+    if (intent.right_until != nullptr) *intent.right_until = attempt.RightUntil();
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();

@@ -38,6 +38,7 @@ struct Intent {
   Meter* meter = &Meter::Unlimited();
   bool upkeep = false;         // It is no tenant's, and neither a quota nor a full disk refuses it.
   std::size_t size_bytes = 0;  // Of the request. It is known by this if it is sent again.
+  Instant* right_until = nullptr;  // Is given Attempt::RightUntil.
 };
 
 // One moment of a database, all of it in files.

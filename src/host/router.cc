@@ -198,14 +198,16 @@ std::optional<redis::Glanced> Router::Glance(DbId db, const redis::Batch& batch,
   const auto body = [&](engine::Transaction& transaction) {
     return redis::Execute(batch, transaction, out);
   };
-  if (!primary.Glance(depth, body)) return std::nullopt;
-  return redis::Glanced{primary.confirmations().Mark()};
+  const std::optional<Instant> right_until = primary.Glance(depth, body);
+  if (!right_until) return std::nullopt;
+  return redis::Glanced{primary.confirmations().Mark(), *right_until};
 }
 
-void Router::Confirm(DbId db, std::uint64_t mark, std::function<void(bool)> told) {
+void Router::Confirm(DbId db, std::uint64_t mark, Instant right_until,
+                     std::function<void(bool)> told) {
   replication::Primary* const primary = replicas_.PrimaryOf(db);
   if (primary == nullptr) return told(false);
-  primary->confirmations().Ask(mark, std::move(told));
+  primary->confirmations().Ask(mark, right_until, std::move(told));
 }
 
 void Router::OnGlanced(DbId db) {
@@ -245,7 +247,14 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     if (replica != nullptr) route->Learn(replica->record());
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (caller != nullptr) {
-      if (redirected && context_.runtime.Now() - started >= redis::kHeldUp) caller->OnHeldUp();
+      // Or it may have waited unread, while this machine was paused with its clocks.
+      const auto leapt = [&](const auto& link) {
+        return link.second->leapt() >= started - redis::kHeldUp;
+      };
+      if (redirected && (context_.runtime.Now() - started >= redis::kHeldUp ||
+                         std::ranges::any_of(context_.links.all(), leapt))) {
+        caller->OnHeldUp();
+      }
       if (batch.writes) NEAP_CO_TRY(caller->CheckPresent());
     }
 

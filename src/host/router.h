@@ -41,7 +41,8 @@ class Router final : public redis::Backend {
   [[nodiscard]] std::optional<redis::Glanced> Glance(DbId db, const redis::Batch& batch,
                                                      engine::GlanceDepth depth,
                                                      std::string& out) const override;
-  void Confirm(DbId db, std::uint64_t mark, std::function<void(bool)> told) override;
+  void Confirm(DbId db, std::uint64_t mark, Instant right_until,
+               std::function<void(bool)> told) override;
   void OnGlanced(DbId db) override;
 
  private:

@@ -20,7 +20,11 @@ constexpr Duration kEchoLimit = 1s;
 
 Uptime Stalls::Ended() {
   const Uptime now = runtime_.Now();
-  if (now - std::exchange(awake_, now) >= kStall) ended_ = now;
+  const Instant wall = runtime_.WallTime();
+  // A paused machine's time since boot may stand still.
+  const Duration gap =
+      std::max(now - std::exchange(awake_, now), wall - std::exchange(awake_by_wall_, wall));
+  if (gap >= kStall) ended_ = now;
   return ended_;
 }
 

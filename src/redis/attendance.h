@@ -27,6 +27,7 @@ class Stalls {
   io::Runtime& runtime_;
   io::Timer pulse_;
   Uptime awake_ = runtime_.Now();
+  Instant awake_by_wall_ = runtime_.WallTime();
   Uptime ended_ = Uptime::min();
 };
 

@@ -109,6 +109,7 @@ struct Whereabouts {
 struct Glanced {
   // What Confirm must be given. Absent if the result is safe to tell already.
   std::optional<std::uint64_t> mark;
+  Instant right_until = Instant::max();  // It is right if it was asked for by this time of day.
 };
 
 class Backend {
@@ -128,7 +129,8 @@ class Backend {
                                                       std::string& out) const = 0;
   // Finds out whether what was glanced at with that mark is safe to tell. `told` is called
   // once and soon, perhaps from inside, or as the backend is destroyed.
-  virtual void Confirm(DbId db, std::uint64_t mark, std::function<void(bool confirmed)> told) = 0;
+  virtual void Confirm(DbId db, std::uint64_t mark, Instant right_until,
+                       std::function<void(bool confirmed)> told) = 0;
   // Glances leave no trace, so the loop is told of them afterwards, many at a time.
   virtual void OnGlanced(DbId db) = 0;
 

@@ -242,17 +242,18 @@ void Desk::Settle(Question& question, Uptime now) {
   } else if (!question.glanced->mark) {
     Tell(client, question.answer, now);
   } else {
-    Hold(client, *question.glanced->mark, question.answer);
+    Hold(client, *question.glanced->mark, question.glanced->right_until, question.answer);
   }
   OnInput(client);
 }
 
 // Within a visit, the marks of a database are all the same.
-void Desk::Hold(Client& client, std::uint64_t mark, const Answer& answer) {
+void Desk::Hold(Client& client, std::uint64_t mark, Instant right_until, const Answer& answer) {
   client.held = answer;
   const auto same = std::ranges::find(unconfirmed_, client.pass->db, &AskToConfirm::db);
   AskToConfirm& note =
       same != unconfirmed_.end() ? *same : unconfirmed_.emplace_back(client.pass->db, mark);
+  note.right_until = std::min(note.right_until, right_until);
   note.loans.push_back(client.id);
 }
 

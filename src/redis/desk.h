@@ -80,7 +80,7 @@ class Desk {
   void Look(std::span<Question> questions, Uptime knocked);
   [[nodiscard]] std::optional<Glanced> Try(Question& question);
   void Settle(Question& question, Uptime now);
-  void Hold(Client& client, std::uint64_t mark, const Answer& answer);
+  void Hold(Client& client, std::uint64_t mark, Instant right_until, const Answer& answer);
   void Tell(Client& client, Answer answer, Uptime now);
   void PassOn(Client& client, std::size_t bytes);
   void Write(Client& client, std::string bytes);

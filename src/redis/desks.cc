@@ -121,7 +121,7 @@ void Desks::On(Post& post, AskToConfirm& note) {
                loans = std::move(note.loans)](bool confirmed) {
     if (!alive.expired()) post.outbox.Add(Verdict{loans, confirmed});
   };
-  backend_.Confirm(note.db, note.mark, std::move(tell));
+  backend_.Confirm(note.db, note.mark, note.right_until, std::move(tell));
 }
 
 void Desks::On(Post& post, Report& note) {

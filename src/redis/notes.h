@@ -90,6 +90,7 @@ struct Return {
 struct AskToConfirm {
   DbId db{};
   std::uint64_t mark = 0;
+  Instant right_until = Instant::max();  // The earliest of theirs.
   Loans loans;
 };
 // Of the time since the last.

@@ -28,10 +28,45 @@ void Confirmations::Ask(Beat mark) {
   Review();
 }
 
-void Confirmations::Ask(Beat mark, std::function<void(bool)> told) {
+Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premise,
+                                         bool patient) const {
+  if (premise.until == Instant::max() || followers_.by_own_clock()) return {};
+  const clock::Moment now = ReadClocks(context_.runtime);
+  const Witnesses others = followers_.OtherClocks(now.uptime);
+  Votes votes{.lacking = others.links().empty() ? 1 : 2};
+  if (premise.came.wall <= premise.until) --votes.lacking;
+  for (Link* const link : others.links()) {
+    std::optional<clock::Evidence> evidence;
+    if (link->answered_beat() >= mark) evidence = Weigh(premise, link->sample(), now);
+    if (evidence == clock::Evidence::kFor) --votes.lacking;
+    if (!evidence || (patient && evidence == clock::Evidence::kVague))
+      votes.undecided.push_back(link);
+  }
+  return votes;
+}
+
+bool Confirmations::BorneOut(Beat mark, const clock::Premise& premise) const {
+  return Poll(mark, premise, /*patient=*/false).lacking <= 0;
+}
+
+Task<bool> Confirmations::AskClocks(Beat mark, clock::Premise premise, bool patient) {
+  const Uptime deadline = context_.runtime.Now() + kClockPatience;
+  for (Duration pause = kBeatGap;; pause = std::min(2 * pause, kLeasePause)) {
+    const Votes votes = Poll(mark, premise, patient);
+    if (votes.lacking <= 0) co_return true;
+    if (votes.lacking > std::ssize(votes.undecided) || context_.runtime.Now() >= deadline) {
+      co_return false;
+    }
+    for (Link* const link : votes.undecided) link->Resample();
+    co_await io::Sleep(context_.runtime, pause);
+  }
+}
+
+void Confirmations::Ask(Beat mark, Instant right_until, std::function<void(bool)> told) {
+  const clock::Premise premise{ReadClocks(context_.runtime), right_until};
   Ask(mark);
-  if (Answered(mark)) return told(Confirmed(mark));
-  askers_.push_back({mark, context_.runtime.Now() + kConfirmPatience, std::move(told)});
+  if (Answered(mark)) return told(Confirmed(mark, premise));
+  askers_.push_back({mark, premise, premise.came.uptime + kConfirmPatience, std::move(told)});
   if (!impatience_.pending()) impatience_.Set(kConfirmPatience, [this] { TellOverdue(); });
 }
 
@@ -44,7 +79,6 @@ void Confirmations::Review() {
   Confirmer* slowest = nullptr;
   const auto need = [&](Confirmer& confirmer) {
     confirmer.Want(wanted_);
-    void_ = std::max(void_, confirmer.unaware_beat());
     if (confirmer.answered_beat() >= answered) return;
     answered = confirmer.answered_beat();
     slowest = &confirmer;
@@ -59,7 +93,7 @@ void Confirmations::Review() {
   answered_ = answered;
   advanced_.NotifyAll();
   while (!askers_.empty() && Answered(askers_.front().mark)) {
-    TellFirst(Confirmed(askers_.front().mark));
+    TellFirst(Confirmed(askers_.front().mark, askers_.front().premise));
   }
 }
 

@@ -5,7 +5,7 @@
 // can have committed without one of them. An only replica asks the catalog instead. One heartbeat
 // on each link serves all the requests that wait, of all databases.
 //
-// The answers also show whether the request was run by clocks that had stood still.
+// A reply that rests on the time also needs two clocks to bear that out: see clock/premise.h.
 #pragma once
 
 #include <functional>
@@ -14,6 +14,10 @@
 #include "replication/followers.h"
 
 namespace neap::replication {
+
+[[nodiscard]] inline clock::Moment ReadClocks(const io::Runtime& runtime) {
+  return {runtime.Now(), runtime.WallTime()};
+}
 
 class Confirmations final : Confirmer::Listener {
  public:
@@ -28,15 +32,20 @@ class Confirmations final : Confirmer::Listener {
 
   void Ask(Beat mark);
   [[nodiscard]] bool Answered(Beat mark) const { return mark <= answered_; }
-  // Once it has been answered: whether what was run at that moment may be told.
-  [[nodiscard]] bool Confirmed(Beat mark) const { return mark > void_; }
   [[nodiscard]] bool awaited() const { return !Answered(wanted_); }
   // Notified when more has been answered.
   [[nodiscard]] Signal& advanced() { return advanced_; }
 
-  // All of that, for a caller that is no task. `told` is called once, perhaps from inside. It also
-  // gets false if the primary steps down first, or the answers take longer than kConfirmPatience.
-  void Ask(Beat mark, std::function<void(bool confirmed)> told);
+  // Once the mark has been answered: whether two clocks that were read since then bear it out.
+  [[nodiscard]] bool BorneOut(Beat mark, const clock::Premise& premise) const;
+  // Asks clocks that have not been read since then, and returns whether it is borne out. If
+  // `patient`, it also asks again those whose answers were vague.
+  Task<bool> AskClocks(Beat mark, clock::Premise premise, bool patient);
+
+  // For a caller that is no task: asks, and tells whether it was answered and borne out. `told` is
+  // called once, perhaps from inside. It also gets false if the primary steps down first, or the
+  // answers take longer than kConfirmPatience.
+  void Ask(Beat mark, Instant right_until, std::function<void(bool confirmed)> told);
 
   // Call it whenever a follower has changed, or which of them are required.
   void Review();
@@ -44,17 +53,27 @@ class Confirmations final : Confirmer::Listener {
  private:
   struct Asker {
     Beat mark = 0;
+    clock::Premise premise;
     Uptime deadline;
     std::function<void(bool)> told;
   };
 
+  struct Votes {
+    std::ptrdiff_t lacking = 0;
+    boost::container::small_vector<Link*, 4> undecided;
+  };
+
   void OnAnswered() override { Review(); }
+  [[nodiscard]] bool Confirmed(Beat mark, const clock::Premise& premise) const {
+    return mark > void_ && BorneOut(mark, premise);
+  }
+  [[nodiscard]] Votes Poll(Beat mark, const clock::Premise& premise, bool patient) const;
   void TellFirst(bool confirmed);
   void TellOverdue();
 
   Context& context_;
   const Followers& followers_;
-  Beat void_;  // Marks up to here are from before this primary, or by clocks that had stood still.
+  Beat void_;  // Marks up to here are from before this primary.
   Beat wanted_ = void_;
   Beat answered_ = void_;
   Signal advanced_;

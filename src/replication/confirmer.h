@@ -24,9 +24,6 @@ class Confirmer {
 
   // The latest heartbeat that it has answered.
   [[nodiscard]] Beat answered_beat() const { return answered_; }
-  // Its answers have shown that this host's clocks stood still, and the host did not know that
-  // until just after this one.
-  [[nodiscard]] Beat unaware_beat() const { return unaware_; }
   // Sees that it is soon sent a heartbeat with that number or a later one, unless it has been.
   void Want(Beat beat);
   // For its next answer only.
@@ -42,7 +39,6 @@ class Confirmer {
   // For a heartbeat that is about to be sent.
   [[nodiscard]] Beat NumberBeat() { return sent_ = ++last_beat_; }
   void OnBeatAnswered(Beat beat);
-  void OnStoodStill() { unaware_ = ++last_beat_; }
 
  private:
   virtual void OnBeatWanted() = 0;
@@ -51,7 +47,6 @@ class Confirmer {
   Beat wanted_ = 0;
   Beat sent_ = 0;
   Beat answered_ = 0;
-  Beat unaware_ = 0;
   internal::LinkedList<Listener> listeners_;
 };
 

@@ -4,8 +4,6 @@
 #include <limits>
 #include <set>
 
-#include "replication/witnesses.h"
-
 namespace neap::replication {
 
 std::size_t Quorum(const catalog::Database& record) { return record.wanted.size() == 1 ? 1 : 2; }
@@ -79,19 +77,20 @@ void Followers::Renew(Uptime now) const {
   }
 }
 
-clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
-  if (quorum_ == 1) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
-  const Uptime now = context_.runtime.Now();
+Witnesses Followers::OtherClocks(Uptime now) const {
   Witnesses witnesses(context_.links, now);
-  bool accompanied = false;
-  for (const Follower& follower : followers_) {
-    accompanied = accompanied || follower.link().channel() != nullptr;
-    witnesses.Hear(follower.link());
-    estimate.OnStoodStill(follower.link().unaware_beat());
-  }
-  if (!accompanied) return estimate.Hear(now, own.Read(now, context_.runtime.WallTime()), {});
+  for (const Follower& follower : followers_) witnesses.Hear(*follower.shared_link());
   witnesses.Complete();
+  return witnesses;
+}
+
+clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
+  if (by_own_clock()) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
+  const Uptime now = context_.runtime.Now();
   const clock::Reading reading = own.Read(now, context_.runtime.WallTime());
+  const auto heard = [](const Follower& follower) { return follower.link().channel() != nullptr; };
+  if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {});
+  const Witnesses witnesses = OtherClocks(now);
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
   // Left on one machine, it has that one's clock, and what that would read without its error.
   const clock::Reading other{reading.earliest - own.error(), reading.latest - own.error()};

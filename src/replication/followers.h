@@ -6,6 +6,7 @@
 
 #include "clock/estimate.h"
 #include "replication/follower.h"
+#include "replication/witnesses.h"
 
 namespace neap::replication {
 
@@ -43,7 +44,11 @@ class Followers {
   [[nodiscard]] bool Leased(Uptime at) const;
   // Call it for each read by lease. See Link::Renew.
   void Renew(Uptime now) const;
-  // The true time lies between these, if at most one clock is wrong.
+  // Whether the database goes by this host's clock alone, and if not, by which others.
+  [[nodiscard]] bool by_own_clock() const { return quorum_ == 1; }
+  [[nodiscard]] Witnesses OtherClocks(Uptime now) const;
+  // The true time lies between these, if at most one clock is wrong, and this host's have not stood
+  // still since it heard the others.
   [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;
 
   // Returns once every required follower has the files, without suspending after it has checked.

@@ -1,6 +1,7 @@
 #include "replication/links.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/rare.h"
@@ -13,6 +14,13 @@ constexpr int kTripsInMean = 8;
 // Over a longer time, the drift between a machine's two clocks could pass for a step.
 constexpr Duration kIdleTick = 5 * kTick;
 static_assert(AtMost(kIdleTick) - kIdleTick < clock::kTolerance);
+// Two may be replicas', and one of the others down.
+constexpr std::size_t kMachinesAsked = 4;
+
+Instant LatestBy(const clock::Sample& sample, Uptime now) {
+  const Duration passed = now - sample.asked;
+  return sample.clock.latest + std::max(AtMost(passed), passed + kJitter);
+}
 
 }  // namespace
 
@@ -38,16 +46,25 @@ void Link::SendPing(Uptime now) {
   channel_->Send(Ping{now, answered_, lease()});
 }
 
-// The time between two answers lies within that from the first Ping to the second Pong.
-void Link::CompareCounts(const Pong& pong, Uptime now) {
-  if (!pong.answered) return;
-  const auto before = std::exchange(counts_, std::pair(pong.sent, *pong.answered));
-  if (!before ||
-      *pong.answered - before->second <= AtMost(now - before->first) + kLeastStandstill) {
-    return;
+clock::Reading Link::Clock(Uptime now) const {
+  return {sample_.clock.earliest + AtLeast(now - sample_.answered), LatestBy(sharpest_, now)};
+}
+
+void Link::Resample() {
+  if (pings_.empty()) Want(next_beat());
+}
+
+// One hiccup lengthens no time to live.
+void Link::OnSample(Beat beat, const clock::Sample& sample) {
+  sample_ = sample;
+  const Instant expected = LatestBy(sharpest_, sample.answered);
+  if (answered_beat() > 0 && sample.clock.earliest >= expected + kSilence) leapt_ = sample.answered;
+  if (up_ && sample.clock.latest <= expected && expected < LatestBy(sample, sample.answered)) {
+    sharpest_until_ = sharpest_until_.value_or(next_beat());
+    if (beat < *sharpest_until_) return;
   }
-  Rare<"replication: a host found that its clocks had stood still">();
-  OnStoodStill();
+  sharpest_ = sample;
+  sharpest_until_.reset();
 }
 
 void Link::OnPong(const Pong& pong, Uptime now) {
@@ -58,10 +75,8 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   renewed_.NotifyAll();
   // One hiccup lengthens no lease.
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
-  CompareCounts(pong, now);
   answered_ = pong.answered;
-  clock_ = {pong.clock.earliest, pong.clock.latest + AtMost(now - pong.sent)};
-  last_pong_ = now;
+  OnSample(ping.beat, {pong.sent, now, pong.clock});
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
   // late.
   const bool late = now - pong.sent > clock::kTolerance;
@@ -126,9 +141,7 @@ void Links::Redial() {
 void Links::Tick() {
   if (!links_.empty()) ++ticks_;
   Locate();
-  Witnesses witnesses(*this, runtime_.Now());
-  witnesses.Complete();
-  clock_.Compare(runtime_.Now(), runtime_.WallTime(), witnesses.clocks());
+  CompareClocks();
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
@@ -140,6 +153,33 @@ void Links::Tick() {
     }
   }
   timer_.Set(links_.empty() ? kIdleTick : kTick, [this] { Tick(); });
+}
+
+void Links::CompareClocks() {
+  const Uptime now = runtime_.Now();
+  const Instant wall = runtime_.WallTime();
+  Witnesses witnesses(*this, now);
+  witnesses.Complete();
+  clock_.Compare(now, wall, witnesses.clocks());
+  const auto differs = [&](const auto& named) {
+    const clock::Reading other = named.second->Clock(now);
+    return named.second->up_ &&
+           (wall + clock::kLeastStep < other.earliest || wall - clock::kLeastStep > other.latest);
+  };
+  const bool unchecked = !links_.empty() && abs(clock_.error()) > clock::kLeastStep;
+  if (unchecked || std::ranges::any_of(links_, differs)) LinkToOtherMachines();
+}
+
+// Only a third clock can show that the faster of two is wrong.
+void Links::LinkToOtherMachines() {
+  std::set<std::string> asked;
+  for (const auto& [name, node] : directory_.nodes()) {
+    if (asked.size() == kMachinesAsked) break;
+    if (node.role != catalog::Role::kHost || name == self_) continue;
+    const std::string machine = one_machine_ ? name : MachineOf(node);
+    if ((one_machine_ || machine != machine_) && asked.insert(machine).second)
+      std::ignore = To(name);
+  }
 }
 
 void Links::Locate() {

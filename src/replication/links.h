@@ -9,6 +9,7 @@
 
 #include "catalog/directory.h"
 #include "clock/own_clock.h"
+#include "clock/premise.h"
 #include "replication/confirmer.h"
 #include "replication/messages.h"
 #include "replication/timing.h"
@@ -50,13 +51,18 @@ class Link final : public Confirmer {
     return folder > 0 && folder <= more_.size() ? more_[folder - 1] : condition_;
   }
   // When the last Pong came, and when it left by the peer's own count.
-  [[nodiscard]] Uptime last_pong() const { return last_pong_; }
+  [[nodiscard]] Uptime last_pong() const { return sample_.answered; }
   [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
-  // What the peer's clock reads. That is known only to within the time that a heartbeat took, and
-  // what this host's own count may have drifted since. After a pause, that is much.
-  [[nodiscard]] clock::Reading Clock(Uptime now) const {
-    return {clock_.earliest + AtLeast(now - last_pong_), clock_.latest + AtMost(now - last_pong_)};
-  }
+  // What the peer's clock reads, unless this host's have stood still since it last heard. That is
+  // known only to within the time that a heartbeat took, and what this host's own count may have
+  // drifted since. After a pause, that is much.
+  [[nodiscard]] clock::Reading Clock(Uptime now) const;
+  // What it read for answered_beat().
+  [[nodiscard]] const clock::Sample& sample() const { return sample_; }
+  // When it was last found further on than this host's count allows, by a silence or more.
+  [[nodiscard]] Uptime leapt() const { return leapt_; }
+  // Sees that another sample is on its way.
+  void Resample();
 
   // For each request that needs a lease. One is short, and lapses between the heartbeats of a link
   // that has had no such request lately.
@@ -75,7 +81,7 @@ class Link final : public Confirmer {
 
   void OnBeatWanted() override;
   void SendPing(Uptime now);
-  void CompareCounts(const Pong& pong, Uptime now);
+  void OnSample(Beat beat, const clock::Sample& sample);
   void OnPong(const Pong& pong, Uptime now);
   void Drop(Uptime last_heard);
   void Announce();
@@ -96,11 +102,11 @@ class Link final : public Confirmer {
   Duration trip_{};  // A moving mean.
   Condition condition_;
   std::vector<Condition> more_;
-  clock::Reading clock_;
-  Uptime last_pong_{};
+  clock::Sample sample_;
+  clock::Sample sharpest_;  // The last, or one just before it that bounds the clock more closely.
+  std::optional<Beat> sharpest_until_;  // If it is not the last: the heartbeat that replaces it.
+  Uptime leapt_ = Uptime::min();
   std::optional<Uptime> answered_;
-  // Of the last Pong on any channel: when its Ping left, and by the peer's count when it did.
-  std::optional<std::pair<Uptime, Uptime>> counts_;
 
   std::uint64_t received_bytes_ = 0;
   int silent_ticks_ = 0;
@@ -155,6 +161,8 @@ class Links {
  private:
   void Tick();
   void Locate();
+  void CompareClocks();
+  void LinkToOtherMachines();
   void Tend(const NodeName& peer, Link& link);
   void Dial(const NodeName& peer, Link& link);
   void OnClosed(const NodeName& peer, Link& link);

@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
 constexpr Duration kChoreLimit = 1min;
+constexpr Duration kConfirmedPause = 1ms;
 
 // Before a handover or a catch-up, a memtable is flushed if it is this much of a full one.
 constexpr std::size_t kLightShare = 16;
@@ -112,7 +113,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
                                 engine::Engine::Body body) {
   // What could not commit is not logged, so that the client can be told that it was not done.
   if (!serving()) membership_.Wake();
-  for (;; request.executed = false) {
+  for (bool heard_peers = false;; request.executed = false) {
     while (paused_ || !serving() || clock_.Unsettled()) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
@@ -126,27 +127,49 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
     const std::optional<Beat> mark = confirmations_.Mark();
     if (mark) confirmations_.Ask(*mark);
+    clock::Premise premise{ReadClocks(context_.runtime)};
+    if (mark && intent.writes && !std::exchange(heard_peers, true) &&
+        clock_.JustLeapt(premise.came)) {
+      // What it knows of their clocks is probably out of date, and a write can't be run again.
+      while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+      continue;
+    }
+    intent.right_until = &premise.until;
     const LogIndex before = last().index;
     request.begun = true;
-    NEAP_CO_LET(const LogIndex awaited, co_await engine_.Transact(intent, body));
+    const Result<LogIndex> ran = co_await engine_.Transact(intent, body);
+    // Any other refusal may rest on data that a later primary has changed.
+    if (!ran && ran.error().kind == ErrorKind::kUnavailable) co_return Failure(ran.error());
+    const LogIndex awaited = ran.value_or(0);
     request.executed = true;
     request.logged = intent.writes && awaited > before;
+    const Instant life_start = KeyTime(logged_time()) + Lag();
+    const bool postdated =
+        request.logged && Lag() > clock::kTolerance && premise.until <= life_start + clock::kLeeway;
+
+    while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+    bool timely = !mark || confirmations_.BorneOut(*mark, premise);
+    if (!timely) timely = co_await confirmations_.AskClocks(*mark, premise, request.logged);
     while (store_.history().committed() < awaited) co_await committed_.Wait();
-    if (!mark) co_return {};
-    while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
-    if (confirmations_.Confirmed(*mark)) co_return {};
+    // Slow heartbeats put a life's start off, and may have become quick since.
+    if (timely && postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(life_start));
+    if (timely) co_return ran.map([](LogIndex /*awaited*/) {});
 
     // It may have met a key that had expired, or begun a life too early.
-    Rare<"replication: a request was run by clocks that had stood still">();
-    if (request.logged) co_return Fail(ErrorKind::kUnknown, "its primary's clocks stood still");
+    Rare<"replication: the clocks did not bear out a request's time">();
+    if (request.logged) {
+      co_return Fail(ErrorKind::kUnknown, "no two clocks bore out the time that it went by");
+    }
   }
 }
 
-bool Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const {
-  if (paused_ || !serving()) return false;
-  const auto clock = [this] { return clock_.PeekKeyTime(); };
+std::optional<Instant> Primary::Glance(engine::GlanceDepth depth, engine::Engine::Body body) const {
+  if (paused_ || !serving()) return std::nullopt;
+  std::optional<Instant> time;
+  const auto clock = [&] { return time = clock_.PeekKeyTime(); };
   const std::optional<LogIndex> observed = engine_.Glance(depth, clock, body);
-  return observed && *observed <= committed();
+  if (!observed || *observed > committed()) return std::nullopt;
+  return time ? *time + clock::kLeeway : Instant::max();
 }
 
 void Primary::OnGlanced() {
@@ -323,6 +346,10 @@ Task<bool> Primary::Pause() {
     // The change that unblocks them can't be made until this returns.
     if (left <= Duration::zero() || !serving()) co_return false;
     co_await io::WaitAtMost(context_.runtime, std::min(left, kTick), committed_);
+  }
+  // One that has yet to be confirmed would get "outcome unknown".
+  while (requests_.AnyLogged() && serving() && context_.runtime.Now() < deadline) {
+    co_await io::Sleep(context_.runtime, kConfirmedPause);
   }
   co_return true;
 }

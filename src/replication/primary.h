@@ -29,9 +29,11 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   // Runs a transaction, and returns when its result is safe to tell. Await it at once. After any
   // failure but kUnknown, its writes never take effect.
   Task<Result<Served>> Serve(engine::Intent intent, engine::Engine::Body body);
-  // Likewise for a read from another thread: see engine/glance.h. If it returns false, call Serve.
-  // Otherwise the result is safe to tell once the mark that it then had is confirmed.
-  [[nodiscard]] bool Glance(engine::GlanceDepth depth, engine::Engine::Body body) const;
+  // Likewise for a read from another thread: see engine/glance.h. If it returns nothing, call
+  // Serve. Otherwise the result is safe to tell once the mark that it then had is confirmed, with
+  // the time that it returns.
+  [[nodiscard]] std::optional<Instant> Glance(engine::GlanceDepth depth,
+                                              engine::Engine::Body body) const;
   [[nodiscard]] Confirmations& confirmations() { return confirmations_; }
   // Does for recent glances what Serve does for each read, beside confirming it.
   void OnGlanced();

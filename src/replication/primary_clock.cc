@@ -142,6 +142,19 @@ bool PrimaryClock::Unsettled() {
   return time_ && Quorum(store_.record()) > 1 && (JustSteppedBack() || JustGrewVague());
 }
 
+// Of two clocks the faster counts, as it does for a life's start, and of more the second fastest.
+Duration PrimaryClock::WaitFor(Instant time) {
+  const Uptime now = context_.runtime.Now();
+  std::vector clocks{context_.links.clock().Read(now, context_.runtime.WallTime()).latest};
+  const Witnesses others = followers_.OtherClocks(now);
+  for (const Link* const link : others.links()) {
+    clocks.push_back(link->sample().clock.latest + (now - link->sample().answered));
+  }
+  std::ranges::sort(clocks, std::greater());
+  const Duration left = time - clock::kLeeway - clocks[clocks.size() > 2 ? 1 : 0];
+  return std::clamp(left, Duration::zero(), kClockPatience);
+}
+
 // An answer that waited out a pause tells a peer's clock only to within that pause. On a link that
 // is always slow, the next would be no better.
 bool PrimaryClock::JustGrewVague() {

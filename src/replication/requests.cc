@@ -1,5 +1,7 @@
 #include "replication/requests.h"
 
+#include <algorithm>
+
 #include "base/rare.h"
 
 namespace neap::replication {
@@ -34,6 +36,8 @@ Requests::~Requests() {
     }
   }
 }
+
+bool Requests::AnyLogged() const { return std::ranges::any_of(requests_, &Request::logged); }
 
 void Requests::Add(Request& request) {
   request.deadline_ = runtime_.Now() + limit_;

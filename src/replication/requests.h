@@ -51,6 +51,7 @@ class Requests {
   ~Requests();
 
   [[nodiscard]] bool empty() const { return requests_.empty(); }
+  [[nodiscard]] bool AnyLogged() const;
   void Add(Request& request);
   // Sends away those that have not been executed.
   void TurnAway();

@@ -14,8 +14,12 @@ namespace neap::replication {
 // keeps this far behind the last, for each of those. So a near peer gets one at a time, and a
 // distant one a few in each round trip.
 inline constexpr Duration kBeatGap = 100us;
-// Clocks that stood still for less keep a key's life within its promised error.
-inline constexpr Duration kLeastStandstill = 10ms;
+// A heartbeat may take this much longer than the last, and still bear out the time that came of
+// that.
+inline constexpr Duration kJitter = 20ms;
+// A write that used the time waits this long for heartbeats that are quick enough to bear it out.
+inline constexpr Duration kClockPatience = 2s;
+static_assert(kJitter < clock::kLeeway && kClockPatience <= clock::kDoubt);
 // A desk's read that is not confirmed within this is run again on the loop.
 inline constexpr Duration kConfirmPatience = 300ms;
 

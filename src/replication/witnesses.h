@@ -15,18 +15,19 @@ class Witnesses {
   Witnesses(const Links& links, Uptime now) : links_(links), now_(now) {}
 
   // It counts if it is up, and its clock is neither this host's nor one that was heard already.
-  void Hear(const Link& link);
+  void Hear(Link& link);
   // Hears any other hosts that there are links to, until there are two clocks.
   void Complete();
 
   [[nodiscard]] std::span<const clock::Reading> clocks() const {
     return {clocks_.data(), clocks_.size()};
   }
+  [[nodiscard]] std::span<Link* const> links() const { return {heard_.data(), heard_.size()}; }
 
  private:
   const Links& links_;
   Uptime now_;
-  boost::container::small_vector<const Link*, 4> heard_;
+  boost::container::small_vector<Link*, 4> heard_;
   boost::container::small_vector<clock::Reading, 4> clocks_;
 };
 

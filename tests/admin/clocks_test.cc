@@ -45,12 +45,18 @@ class OneWrongClock : public ::testing::Test {
   void SetError(Duration error) {
     for (sim::Machine* machine : beside_) machine->runtime().SetClockError(error);
   }
-  void ExpectAKeyToOutlastAFastClock() {
+  // With no third machine, all may have stood still for a day, and only this one been put right.
+  void ExpectAKeyToOutlastAFastClock(bool outvoted = true) {
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
     rig.world().RunFor(5s);
     SetError(24h);
     rig.world().RunFor(10s);
-    EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+    if (outvoted) {
+      EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
+    } else {
+      EXPECT_THAT(rig.Do(0, {"GET", "k"}), HasSubstr("TRYAGAIN cannot tell whether"));
+    }
+    EXPECT_EQ(rig.Do(0, {"INCR", "lasting"}), "1");
     SetError(0s);
     rig.world().RunFor(10s);
     EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
@@ -136,7 +142,7 @@ TEST_F(OneWrongClock, IsNotSecondedByANeighbourOnItsMachine) {
 
 TEST_F(OneWrongClock, NorByABackupOnItsMachine) {
   PutABackupBesideThePrimary();
-  ExpectAKeyToOutlastAFastClock();
+  ExpectAKeyToOutlastAFastClock(/*outvoted=*/false);
 }
 
 TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
@@ -149,7 +155,7 @@ TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
   EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "v");
   rig.world().RunFor(400ms);
   EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
-  ExpectAKeyToOutlastAFastClock();
+  ExpectAKeyToOutlastAFastClock(/*outvoted=*/false);
 }
 
 TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {

@@ -1,8 +1,8 @@
 // Keys expire on time, though clocks disagree.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "redis/client.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -118,6 +118,23 @@ TEST(Clocks, NorIsOneThatMayHaveExpiredAMomentAgo) {
   EXPECT_EQ(cluster.Do(0, {"GET", "token"}), "(nil)");
 }
 
+TEST(Clocks, EntriesThatWereDeliveredByAFastOneCanBeClaimedOnceItIsRight) {
+  Cluster cluster;
+  cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(cluster.Settle());
+  cluster.machine(0).runtime().SetClockError(1h);
+  ASSERT_EQ(cluster.Do(0, {"XGROUP", "CREATE", "jobs", "g", "$", "MKSTREAM"}), "OK");
+  ASSERT_EQ(cluster.Do(0, {"XADD", "jobs", "1", "f", "v"}), "1-0");
+  cluster.Do(0, {"XREADGROUP", "GROUP", "g", "dead", "STREAMS", "jobs", ">"});
+  cluster.machine(0).runtime().SetClockError(0s);
+  cluster.world().RunFor(1min);
+  const auto eval = [&](const std::string& value) {
+    return cluster.Do(0, {"EVAL", "return " + value, "1", "jobs"});
+  };
+  EXPECT_EQ(eval("redis.call('XINFO', 'CONSUMERS', KEYS[1], 'g')[1][6]"), "0");
+  EXPECT_EQ(eval("#redis.call('XAUTOCLAIM', KEYS[1], 'g', 'heir', 0, 0)[2]"), "1");
+}
+
 // Right clocks keep within 49 ms of the truth. Host 0 leads.
 class ALife : public ::testing::Test {
  protected:
@@ -210,14 +227,29 @@ TEST_F(ALife, IsNotDrawnOutByClocksThatDriftedApartInAPause) {
   cluster_.machine(2).Kill();
   world_.RunFor(10s);
   world_.consensus().SetDown(true);
-  cluster_.machine(0).runtime().SetDrift(0.05);
-  cluster_.machine(0).runtime().Pause();
-  world_.RunFor(15s);
-  cluster_.machine(0).runtime().Resume();
-  Begin();
-  const Duration late = std::stoll(cluster_.Do(0, {"PTTL", "k"})) * 1ms - kLife;
-  EXPECT_LE(late, 750ms + 200ms);  // The drift, and the promised error.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(late, 200ms) << "bug 12.81", "bug 12.81");
+  for (const std::size_t host : {0, 1}) {
+    cluster_.machine(host).runtime().SetDrift(0.05);
+    cluster_.machine(host).runtime().Pause();
+    world_.RunFor(15s);
+    cluster_.machine(host).runtime().Resume();
+    Begin();
+    EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 200ms) / 1ms) << host;
+  }
+}
+
+TEST_F(ALife, ThatBeginsAsADelayEndsHasBegunByItsReply) {
+  sim::Machine& outside = world_.AddMachine("outside");
+  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
+  ASSERT_TRUE(world_.Run(client.LogIn("acme", "secret", 5s)));
+  for (int phase = 0; phase < 6; ++phase) {
+    cluster_.machine(0).network().conditions().latency = {600ms, 600ms};
+    world_.RunFor(2s + phase * 50ms);
+    cluster_.machine(0).network().conditions() = {};
+    client.Send({"SET", "k", "v", "PX", std::to_string(kLife / 1ms)});
+    ASSERT_EQ(world_.Run(client.Receive(5s))->text, "OK");
+    EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 100ms) / 1ms);
+    world_.RunFor(10s);
+  }
 }
 
 TEST_F(ALife, IsNoLongerThanWasSetWhileClocksAgree) {

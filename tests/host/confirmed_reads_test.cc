@@ -78,6 +78,19 @@ TEST_P(ConfirmedReads, NorDoesAConditionFailOnOne) {
   EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
 }
 
+TEST_P(ConfirmedReads, NorIsAWriteRefusedForAQuotaThatHasBeenFreed) {
+  cluster.Change([](catalog::Database& record) { record.settings.max_bytes = kMiB; });
+  std::string value(50'000, 0);
+  for (char& byte : value) byte = static_cast<char>(world.random().Next());
+  for (int key = 0; cluster.Do(0, {"SET", std::to_string(key), value}) == "OK"; ++key) {
+    ASSERT_LT(key, 1000);
+  }
+  world.RunFor(1s);
+  DeposeFor({"FLUSHALL"});
+  client.Send({"SET", "n", value});
+  EXPECT_THAT(WakeAndAnswer().text, HasSubstr("TRYAGAIN"));
+}
+
 TEST_P(ConfirmedReads, NorIsABlockedClientToldThatNothingCame) {
   client.Send({"BLPOP", "queue", "0.1"});
   world.RunFor(80ms);
@@ -130,6 +143,31 @@ TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
   EXPECT_LT(beats - before, kReaders / 10);
   EXPECT_GT(world.elapsed() - asked, 10ms);
   EXPECT_LT(world.elapsed() - asked, 15ms);
+}
+
+// On a distant link, a write's heartbeat leaves a little after the write.
+TEST_P(ConfirmedReads, AMoveWaitsForThoseOfWritesThatHaveCommitted) {
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.machine(host).disk().conditions().sync_latency = {1us, 1us};
+  }
+  Scope writers;
+  for (int writer = 0; writer < 150; ++writer) {
+    writers.Spawn([](Cluster& to, io::Runtime& runtime) -> Task<> {
+      while (!HasFailure()) {
+        co_await io::Sleep(runtime, runtime.random().Between(0ms, 30ms));
+        std::vector<std::string> command{"INCR", "n"};
+        const std::string reply = co_await to.Send(0, std::move(command));
+        EXPECT_THAT(reply, testing::Not(HasSubstr("outcome unknown")));
+      }
+    }(cluster, outside.runtime()));
+  }
+  SetLatencyOfBackups(150ms);
+  for (int move = 0; move < 10; ++move) {
+    world.RunFor(1s);
+    cluster.Change(
+        [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+    ASSERT_TRUE(cluster.Settle());
+  }
 }
 
 TEST_P(ConfirmedReads, ByLeaseTheyWaitForNone) {

@@ -49,6 +49,22 @@ TEST_F(DepartedClients, AThawedHostRunsNoneOfTheirWrites) {
   }
 }
 
+TEST_F(DepartedClients, NorDoesOneWhoseClocksStoodStill) {
+  for (const bool wall_too : {false, true}) {
+    for (const std::size_t frozen : {0, 3}) {
+      sim::Runtime& runtime = cluster_.machine(frozen).runtime();
+      Abandon(frozen, {{"DEL", "lock"}}, [&] { runtime.PauseWithClocks(wall_too); });
+      world_.RunFor(3s);
+      ASSERT_EQ(cluster_.Do(1, {"SET", "lock", "new"}), "OK");
+      runtime.Resume();
+      world_.RunFor(5s);
+      runtime.SetClockError(0s);
+      world_.RunFor(5s);
+      EXPECT_EQ(cluster_.Do(1, {"GET", "lock"}), "new") << frozen << wall_too;
+    }
+  }
+}
+
 // Its end is queued behind the rest of its pipeline, and so can't be seen.
 TEST_F(DepartedClients, AWriteThatOutlastsAStalledLinkIsNotSentAgainForOneThatMayHaveGone) {
   {

@@ -193,7 +193,8 @@ class MemoryBackend final : public Backend {
     return runtime_.random().Chance(0.2) ? Glanced{} : Glanced{1};
   }
   // A few are refused, as when a primary steps down.
-  void Confirm(DbId /*db*/, std::uint64_t /*mark*/, std::function<void(bool)> told) override {
+  void Confirm(DbId /*db*/, std::uint64_t /*mark*/, Instant /*right_until*/,
+               std::function<void(bool)> told) override {
     runtime_.Schedule(runtime_.random().Between(0us, 200us),
                       std::bind_front(std::move(told), !runtime_.random().Chance(0.02)));
   }

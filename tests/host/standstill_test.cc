@@ -1,0 +1,288 @@
+// Keys end on time, though machines were paused with their clocks standing still.
+#include <gmock/gmock.h>
+
+#include <memory>
+
+#include "redis/client.h"
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+using redis::Reply;
+
+constexpr Duration kLimit = 15s;
+constexpr Duration kPromisedError = 200ms;
+constexpr Duration kLife = 1h;
+
+std::string Milliseconds(Duration time) { return std::to_string(time / 1ms); }
+
+// Host 0 leads, and host 3 has no replica. Answers are judged by the true time.
+class Scene {
+ public:
+  explicit Scene(std::size_t hosts, std::uint64_t seed = 1) : cluster(hosts, seed) {}
+
+  sim::Runtime& runtime(std::size_t host) { return cluster.machine(host).runtime(); }
+  void SetLatency(std::size_t host, Duration latency) {
+    cluster.machine(host).network().conditions().latency = {latency, latency};
+  }
+  void AwaitService() {
+    for (int tries = 0; cluster.Do(0, {"SET", "other", "v"}) != "OK"; ++tries) {
+      ASSERT_LT(tries, 100);
+      world.RunFor(100ms);
+    }
+  }
+
+  // Stores a session that ends in `left`, and connects the clients that will ask.
+  void Prepare(Duration left) {
+    for (auto* client : {&reader_, &locker_}) {
+      *client = std::make_unique<redis::Client>(outside_.runtime(), outside_.network(), "host-0:1");
+      ASSERT_TRUE(world.Run((*client)->LogIn("acme", "secret", kLimit)));
+    }
+    session_ends_ = world.WallTime() + left;
+    const std::string end = Milliseconds(session_ends_.time_since_epoch());
+    ASSERT_EQ(cluster.Do(0, {"SET", "session", "valid", "PXAT", end}), "OK");
+  }
+  // A host that is paused finds these as it wakes.
+  void Ask() {
+    asked_ = world.WallTime();
+    reader_->Send({"GET", "session"});
+    locker_->Send({"SET", fmt::format("lock-{}", locks_.size()), "v", "PX", Milliseconds(kLife)});
+    world.RunFor(1ms);
+  }
+  // An error is no wrong answer. Returns how many of the two were none.
+  int Judge() {
+    const Reply read = world.Run(reader_->Receive(kLimit)).value();
+    if (read.text == "valid") {
+      EXPECT_LE((asked_ - session_ends_) / 1ms, kPromisedError / 1ms) << "served after its end";
+    } else if (read.kind != Reply::Kind::kError) {
+      EXPECT_LE((session_ends_ - world.WallTime()) / 1ms, kPromisedError / 1ms) << "gone early";
+    }
+    const bool locked = world.Run(locker_->Receive(kLimit)).value().text == "OK";
+    if (locked) locks_.push_back(asked_ + kLife);
+    return (locked ? 1 : 0) + (read.kind != Reply::Kind::kError ? 1 : 0);
+  }
+  int AskAndJudge() {
+    Ask();
+    return Judge();
+  }
+  void ExpectWholeLocks() {
+    EXPECT_FALSE(locks_.empty());
+    for (std::size_t i = 0; i < locks_.size(); ++i) {
+      const Instant end(std::stoll(cluster.Do(0, {"PEXPIRETIME", fmt::format("lock-{}", i)})) *
+                        1ms);
+      // The clock that ends it may be ahead by the other half.
+      EXPECT_LE((locks_[i] - end) / 1ms, kPromisedError / 2ms) << "lock " << i << " ends early";
+    }
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+
+ private:
+  sim::Machine& outside_ = world.AddMachine("outside");
+  std::unique_ptr<redis::Client> reader_;
+  std::unique_ptr<redis::Client> locker_;
+  Instant session_ends_;
+  Instant asked_;
+  std::vector<Instant> locks_;  // When each should end.
+};
+
+class Standstill : public testing::Test, protected Scene {
+ protected:
+  explicit Standstill(std::size_t hosts = 3) : Scene(hosts) {}
+
+  void WakeAndExpectRightAnswers(std::initializer_list<std::size_t> hosts = {0}) {
+    Ask();
+    for (const std::size_t host : hosts) runtime(host).Resume();
+    Judge();
+    for (int i = 0; i < 30; ++i, world.RunFor(100ms)) AskAndJudge();
+    EXPECT_EQ(AskAndJudge(), 2);
+    ExpectWholeLocks();
+  }
+  void LoseABackup() {
+    cluster.machine(2).Kill();
+    world.RunFor(3s);
+  }
+};
+
+class StandstillOfOneInFour : public Standstill {
+ protected:
+  StandstillOfOneInFour() : Standstill(4) {}
+};
+
+TEST_F(StandstillOfOneInFour, IsNotHiddenByWhatAThirdClockReadBeforeIt) {
+  const auto link = cluster.replicas(0).context().links.To("host-3");
+  LoseABackup();
+  Prepare(50ms);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(700ms);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(Standstill, IsNotHiddenByABackupThatFellSilentInIt) {
+  Prepare(1s);
+  world.consensus().SetDown(true);  // So that no other takes over.
+  world.timeline().After(4s, [this] { world.consensus().SetDown(false); });
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  runtime(2).Pause();
+  world.RunFor(4s);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(Standstill, NorByABackupsReboot) {
+  world.RunFor(1min);
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.consensus().SetDown(true);  // So that no other takes over.
+  world.timeline().After(6s, [this] { world.consensus().SetDown(false); });
+  cluster.machine(1).Kill();
+  world.RunFor(5s);
+  runtime(1).ResetBootClock();
+  cluster.Start(1);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(Standstill, NorByABackupThatIsFirstHeardAfterIt) {
+  LoseABackup();
+  cluster.machine(0).Kill();
+  cluster.Start(0);
+  world.RunFor(10s);
+  ASSERT_EQ(cluster.Record().config.primary, "host-0");
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  cluster.machine(1).Kill();
+  world.RunFor(5s);
+  cluster.Start(2);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(Standstill, NorByABackupThatStoodStillTooAndWasPutRight) {
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  runtime(1).PauseWithClocks();
+  world.RunFor(5s);
+  WakeAndExpectRightAnswers({0, 1});
+}
+
+TEST_F(Standstill, NorByBeingThatOfEveryMachine) {
+  Prepare(5s);
+  for (const std::size_t host : {0, 1, 2}) runtime(host).PauseWithClocks();
+  world.RunFor(10s);
+  WakeAndExpectRightAnswers({0, 1, 2});
+}
+
+TEST_F(Standstill, NorByAnswersThatAreDelayedForAsLong) {
+  Prepare(50ms);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(600ms);
+  for (const std::size_t host : {1, 2}) SetLatency(host, 700ms);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(Standstill, FailsNoRequestIfTheWallClockIsRightOnWaking) {
+  Prepare(50ms);
+  runtime(0).PauseWithClocks();
+  world.RunFor(700ms);
+  Ask();
+  runtime(0).Resume();
+  EXPECT_EQ(Judge(), 2);
+  ExpectWholeLocks();
+}
+
+TEST_F(Standstill, IsNotSuspectedOfBackupsThatAnswerLateForAWhile) {
+  Prepare(300ms);
+  for (const std::size_t host : {1, 2}) runtime(host).Pause();
+  Ask();
+  world.RunFor(800ms);
+  for (const std::size_t host : {1, 2}) runtime(host).Resume();
+  EXPECT_EQ(Judge(), 2);
+  ExpectWholeLocks();
+}
+
+TEST_F(Standstill, NorOfLinksThatAreAlwaysSlowAndUneven) {
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.machine(host).network().conditions().latency = {60ms, 140ms};
+  }
+  LoseABackup();
+  Prepare(10s);
+  for (int i = 0; i < 200; ++i) ASSERT_EQ(AskAndJudge(), 2) << i;
+  ExpectWholeLocks();
+}
+
+// In each round any hosts stand still, at most one wall clock is wrong, and backups have faults.
+class RandomStandstills : public testing::TestWithParam<std::uint64_t>, protected Scene {
+ protected:
+  RandomStandstills() : Scene(Hosts(), GetParam()) {}
+
+  static std::size_t Hosts() { return 3 + (GetParam() % 2); }
+
+  void Mend() {
+    for (std::size_t host = 0; host < Hosts(); ++host) {
+      runtime(host).Resume();
+      runtime(host).SetClockError(random_.Between(-48ms, 48ms));
+      runtime(host).SetDrift((random_.Fraction() - 0.5) * 0.09);
+      cluster.machine(host).network().conditions() = {};
+    }
+    if (std::exchange(lost_, false)) cluster.Start(2);
+    world.RunFor(5s);
+    ASSERT_TRUE(cluster.Settle());
+    AwaitService();
+  }
+  void Round() {
+    lost_ = random_.Chance(0.4);
+    if (lost_) cluster.machine(2).Kill();
+    world.RunFor(random_.Between(2s, 3s));
+    const Duration length = random_.Between(10ms, random_.Chance(0.6) ? 900ms : 8s);
+    Prepare(random_.Between(10ms, length + 1s));
+
+    const std::size_t wrong = random_.Chance(0.5) ? 0 : random_.Below(Hosts() + 1);
+    std::vector<std::size_t> standing;
+    for (std::size_t host = 0; host < Hosts(); ++host) {
+      if (random_.Chance(host == 0 ? 0.9 : 0.3)) {
+        standing.push_back(host);
+        runtime(host).PauseWithClocks(/*wall_too=*/host == wrong);
+      } else if (host == wrong) {
+        runtime(host).SetClockError(random_.Between(-2 * length, 2 * length));
+      } else if (host == 2 && random_.Chance(0.3)) {
+        runtime(host).Pause();
+      }
+    }
+    world.RunFor(length);
+    if (!runtime(1).paused() && random_.Chance(0.2)) {
+      cluster.machine(1).Kill();
+      runtime(1).ResetBootClock();
+      cluster.Start(1);
+    }
+    for (std::size_t host = 0; host < Hosts(); ++host) {
+      if (random_.Chance(0.3)) SetLatency(host, random_.Between(1ms, 450ms));
+    }
+    Ask();
+    for (const std::size_t host : standing) runtime(host).Resume();
+    Judge();
+    for (int i = 0; i < 6; ++i, world.RunFor(random_.Between(0ms, 800ms))) AskAndJudge();
+  }
+
+ private:
+  Random& random_ = world.random();
+  bool lost_ = false;
+};
+
+TEST_P(RandomStandstills, EndNoLockEarlyAndServeNoExpiredKey) {
+  const auto link = cluster.replicas(0).context().links.To(fmt::format("host-{}", Hosts() - 1));
+  Mend();
+  for (int round = 0; round < 12 && !HasFailure(); ++round) {
+    SCOPED_TRACE(round);
+    Round();
+    Mend();
+    EXPECT_EQ(AskAndJudge(), 2);
+  }
+  ExpectWholeLocks();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomStandstills, testing::Range<std::uint64_t>(1, 41));
+
+}  // namespace
+}  // namespace neap::host
