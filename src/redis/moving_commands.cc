@@ -77,12 +77,27 @@ std::string_view EncodingOf(const engine::Value& value) {
   }
 }
 
+Task<Result<bool>> IsSmallSetOfIntegers(Call& call, std::string_view key) {
+  constexpr std::size_t kMostMembers = 512;
+  NEAP_CO_LET(Table set, co_await OpenSet(call, key));
+  if (set.size() > kMostMembers) co_return false;
+  bool integers = true;
+  NEAP_CO_TRY(co_await set.ForEach(Contents::kKeys, [&](const Item& each) {
+    integers = integers && ParseInteger(each.key).has_value();
+    return integers;
+  }));
+  co_return integers;
+}
+
 Task<Result<>> Object(Call& call) {
   if (!IsWord(call.args[1], "encoding") || call.args.size() != 3) {
     co_return UnknownSubcommand(call.args, "OBJECT ENCODING");
   }
   NEAP_CO_LET(const Found value, co_await call.Get(call.args[2]));
-  value ? call.reply.Bulk(EncodingOf(*value)) : call.reply.Null();
+  const bool is_set = value && collections::TypeOf(*value) == Type::kSet;
+  NEAP_CO_LET(const bool integers,
+              is_set ? co_await IsSmallSetOfIntegers(call, call.args[2]) : false);
+  value ? call.reply.Bulk(integers ? "intset" : EncodingOf(*value)) : call.reply.Null();
   co_return {};
 }
 

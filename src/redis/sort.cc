@@ -67,6 +67,7 @@ class Sorting {
   Options options_;
   collections::Arena arena_{call_.meter};
   std::vector<std::string_view> elements_;
+  bool ordered_ = false;  // As they were read.
 };
 
 Task<Result<Sorting::Text>> Sorting::LookUp(std::string_view pattern, std::string_view element) {
@@ -95,6 +96,7 @@ Task<Result<Sorting::Text>> Sorting::LookUp(std::string_view pattern, std::strin
 Task<Result<>> Sorting::Read() {
   NEAP_CO_LET(const Found value, co_await call_.Get(call_.key()));
   const Type type = value ? collections::TypeOf(*value) : Type::kList;
+  ordered_ = type == Type::kList;
   const Direction direction =
       options_.descending && !options_.sorts ? Direction::kDown : Direction::kUp;
   const auto add = [this](std::string_view element) {
@@ -122,15 +124,19 @@ Task<Result<>> Sorting::Read() {
 
 Task<Result<>> Sorting::Order() {
   if (!options_.sorts) co_return {};
-  absl::btree_multiset<std::tuple<double, Text, std::string_view>> sorted;
+  absl::btree_multiset<std::tuple<double, Text, std::int64_t, std::string_view>> sorted;
+  // Equal texts leave a list in its order. Equal numbers go by their elements.
+  const int step = options_.by_text && ordered_ ? 1 : 0;
+  std::int64_t place = 0;
   for (const std::string_view element : elements_) {
     NEAP_CO_LET(const Text weight, co_await LookUp(options_.by.value_or("#"), element));
     const auto score = options_.by_text || !weight ? 0 : ParseLooseDouble(*weight);
     if (!score) co_return Refusal("ERR One or more scores can't be converted into double");
-    sorted.emplace(*score, options_.by_text ? weight : std::nullopt, element);
+    place += options_.descending ? -step : step;
+    sorted.emplace(*score, options_.by_text ? weight : std::nullopt, place, element);
   }
   std::ranges::transform(sorted, elements_.begin(),
-                         [](const auto& each) { return std::get<2>(each); });
+                         [](const auto& each) { return std::get<3>(each); });
   if (options_.descending) std::ranges::reverse(elements_);
   co_return {};
 }

@@ -104,3 +104,27 @@ def test_a_blocked_client_that_has_gone_takes_no_job(servers):
         worker.close()
         wait_until(lambda: b"connected_clients:1\r" in client("INFO", "clients")[1])
         assert client.pipeline([["RPUSH", "jobs", "job"], ["LLEN", "jobs"]])[1] == (":", 1)
+
+
+def test_sort_by_equal_texts(servers):
+    check(servers, [["RPUSH", "l", "b", "e", "a", "d", "c"], ["MSET", "we", "x", "wd", "x"],
+                    *(["SORT", "l", "BY", "w*", "ALPHA", order] for order in ("ASC", "DESC"))])
+
+
+def test_less_used_parts_of_lua(servers):
+    check(servers, [["EVAL", script, 0] for script in (
+        *(f"math.randomseed({seed}) "
+          "return {math.random(1000), math.random(-5, 5), tostring(math.random())}"
+          for seed in (0, 7, -1, 2**31 - 1)),
+        "local n = 0 table.foreach({a = 1, b = 2}, function(_, v) n = n + v end) return n",
+        "return table.foreachi({5, 6, 7}, function(i, v) if v == 6 then return i end end)",
+        "return cjson.new().encode(cjson.new().decode('[1,null]'))",
+        *(f"return (pcall(cjson.decode, '{text}'))" for text in (".5", "-.5", "+1", "\\v1", "0x1")),
+        "return redis.acl_check_cmd('get', 'key')",
+        "return (pcall(redis.acl_check_cmd, 'nothing'))")])
+
+
+def test_encodings_of_sets(servers):
+    sets = {"numbers": [1, -2], "mixed": [1, "01"], "full": range(512), "over": range(513)}
+    check(servers, [command for key, members in sets.items()
+                    for command in (["SADD", key, *members], ["OBJECT", "ENCODING", key])])

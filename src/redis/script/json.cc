@@ -162,6 +162,7 @@ class Parser {
     if (TakeHere("true")) return lua_pushboolean(lua_, 1);
     if (TakeHere("false")) return lua_pushboolean(lua_, 0);
     if (TakeHere("null")) return lua_pushlightuserdata(lua_, nullptr);
+    if (rest_.substr(0, 1).find_first_of(".\v\f") == 0) Refuse("value");  // strtod would go on.
     char* end = nullptr;  // A Lua string has a zero after its end.
     lua_pushnumber(lua_, std::strtod(rest_.data(), &end));
     if (end == rest_.data()) Refuse("value");
@@ -247,10 +248,16 @@ int Decode(lua_State* lua) {
   return 1;
 }
 
+int New(lua_State* lua) {
+  lua_newtable(lua);
+  AddJson(lua);
+  return 1;
+}
+
 }  // namespace
 
 void AddJson(lua_State* lua) {
-  AddFunctions(lua, {{"encode", Encode}, {"decode", Decode}});
+  AddFunctions(lua, {{"encode", Encode}, {"decode", Decode}, {"new", New}});
   lua_pushlightuserdata(lua, nullptr);
   lua_setfield(lua, -2, "null");
 }

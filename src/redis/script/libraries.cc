@@ -155,6 +155,19 @@ int Sort(lua_State* lua) {
   return BecomeGuarded(lua);
 }
 
+int Visit(lua_State* lua) {
+  Sandbox::Of(lua).Spend(kValueCost);
+  return CallGuarded(lua);
+}
+
+int ForEach(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  luaL_checktype(lua, 2, LUA_TFUNCTION);
+  lua_settop(lua, 2);
+  lua_pushcclosure(lua, Visit, 1);
+  return SeeThrough(lua);
+}
+
 int Repeat(lua_State* lua) {
   const std::uint64_t times = std::max(luaL_checkint(lua, 2), 0);
   Sandbox::Of(lua).Spend(times * (1 + (CheckText(lua, 1).size() / 4)));
@@ -175,7 +188,8 @@ int ToHex(lua_State* lua) {
 
 // Lua's own uses the C library's generator, which the whole process shares.
 int DrawRandom(lua_State* lua) {
-  const double fraction = Sandbox::Of(lua).random().Fraction();
+  const std::uint64_t top_31_bits = Sandbox::Of(lua).random()() >> 17;
+  const double fraction = static_cast<double>(top_31_bits % INT32_MAX) / INT32_MAX;
   const int arguments = lua_gettop(lua);
   if (arguments > 2) Raise(lua, "wrong number of arguments");
   const double least = arguments == 2 ? luaL_checkint(lua, 1) : 1;
@@ -187,7 +201,8 @@ int DrawRandom(lua_State* lua) {
 }
 
 int SeedRandom(lua_State* lua) {
-  Sandbox::Of(lua).random() = Random(luaL_checkint(lua, 1));
+  const std::uint64_t seed = static_cast<std::uint32_t>(luaL_checkint(lua, 1));
+  Sandbox::Of(lua).random().seed((seed << 16) | 0x330e);  // As srand48 does.
   return 0;
 }
 
@@ -241,8 +256,12 @@ int OpenLibraries(lua_State* lua) {
   lua_setfield(lua, -2, "pairs");
 
   Open(lua, luaopen_table, "table");
-  Remove(lua, {"foreach", "foreachi", "setn"});
-  Guard(lua, {{"insert", Insert}, {"remove", Erase}, {"sort", Sort}});
+  Remove(lua, {"setn"});
+  Guard(lua, {{"foreach", ForEach},
+              {"foreachi", ForEach},
+              {"insert", Insert},
+              {"remove", Erase},
+              {"sort", Sort}});
   Publish(lua, "table");
 
   Open(lua, luaopen_string, "string");

@@ -101,6 +101,15 @@ int SetProtocol(lua_State* lua) {
   return 0;
 }
 
+// A tenant may use every command.
+int CheckCommand(lua_State* lua) {
+  if (FindSignature(CheckText(lua, 1)) == nullptr) {
+    return Finish<true>(lua, "-ERR Invalid command passed to redis.acl_check_cmd()\r\n");
+  }
+  lua_pushboolean(lua, 1);
+  return 1;
+}
+
 // A host's log is no place for a tenant's words, and effects are always replicated.
 int DoNothing(lua_State* /*lua*/) { return 0; }
 int Agree(lua_State* lua) {
@@ -193,6 +202,7 @@ void AddRedis(lua_State* lua) {
                      {"status_reply", MakeReply<false>},
                      {"sha1hex", Sha1Hex},
                      {"setresp", SetProtocol},
+                     {"acl_check_cmd", CheckCommand},
                      {"log", DoNothing},
                      {"set_repl", DoNothing},
                      {"replicate_commands", Agree}});

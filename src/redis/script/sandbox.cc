@@ -36,7 +36,7 @@ Task<Result<>> Sandbox::Run(Meter& meter, std::uint64_t seed, lua_CFunction body
   spent_before_ = meter.spent();
   body_ = body;
   job_ = job;
-  random_ = Random(seed);
+  random_.seed(seed);
   for (;;) {
     Resume();
     switch (pause_) {

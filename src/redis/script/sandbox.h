@@ -11,11 +11,11 @@
 #include <atomic>
 #include <cstdint>
 #include <lua.hpp>
+#include <random>
 #include <string>
 #include <string_view>
 
 #include "base/meter.h"
-#include "base/random.h"
 #include "base/time.h"
 #include "redis/script/fiber.h"
 #include "redis/script/heap.h"
@@ -57,7 +57,9 @@ class Sandbox {
 
   [[nodiscard]] static Sandbox& Of(lua_State* lua);
   [[nodiscard]] void* job() const { return job_; }
-  [[nodiscard]] Random& random() { return random_; }
+  // That of lrand48, as in Redis, so that a seed gives the same numbers.
+  using Generator = std::linear_congruential_engine<std::uint64_t, 0x5deece66d, 11, 1ULL << 48>;
+  [[nodiscard]] Generator& random() { return random_; }
   // For work that is about to be done, in nanoseconds. It may rest, or never return.
   void Spend(std::uint64_t cost);
   // A body begins shielded. It must be exposed while Lua works on what the tenant has chosen.
@@ -111,7 +113,7 @@ class Sandbox {
   std::size_t spent_before_ = 0;
   lua_CFunction body_ = nullptr;
   void* job_ = nullptr;
-  Random random_{0};
+  Generator random_{0};
   volatile bool exposed_ = false;
   Pause pause_ = Pause::kDone;
   const Errand* errand_ = nullptr;
