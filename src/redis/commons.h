@@ -14,6 +14,7 @@
 #include "redis/desks.h"
 #include "redis/limits.h"
 #include "redis/pubsub/listener.h"
+#include "redis/sent_scripts.h"
 #include "redis/server.h"
 #include "tenancy/shares.h"
 
@@ -27,6 +28,7 @@ struct Session;
 struct Presence {
   using Subscriber = std::function<void(std::string_view channel, std::string_view message)>;
 
+  ScriptTexts scripts;
   std::shared_ptr<tenancy::Share> share;
   std::map<ConnectionId, const Session*> sessions;
   Semaphore listing{1};  // CLIENT LIST calls every host, so its connections take turns.

@@ -97,6 +97,7 @@ Task<> Connection::Serve() {
     if (status == Status::kRequest) ++commons_.counters.commands, ++commands_;
     if (status != Status::kIncomplete) EndSending(status == Status::kRequest);
     const Args args = parser_.args();
+    if (status == Status::kRequest) NoteScripts(session_, args);
     const auto batched = status == Status::kRequest ? session_.Batchable(args) : std::nullopt;
     if (batched && SizeBytes(args) >= kGradualBytes) {
       co_await session_.AddGradually(*batched, args);

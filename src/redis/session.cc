@@ -283,6 +283,8 @@ Task<> Session::Handle(Args args) {
     co_await Run(*this, *command, args);
   } else if (!block && (DataCommands().Find(args[0])->flags & DataCommand::kWaits) != 0) {
     co_await RunBlocking(*this, signature->access, args);
+  } else if (block && signature->name == "evalsha") {
+    co_await QueueScriptCall(*this, args);
   } else if (SizeBytes(args) >= kGradualBytes) {
     co_await AddGradually(signature->access, args);
   } else {
@@ -327,6 +329,7 @@ void Session::LogOut() {
   Discard();
   UnsubscribeFromAll(*this);
   tenant.reset();
+  sent_scripts = {};
   intake.reset();
   seat.Leave();
 }

@@ -139,6 +139,7 @@ struct Session {
   std::optional<tenancy::Window::Place> intake;
   Watches watches;
   FailedBlock failed_block;
+  SentScripts sent_scripts;
   std::size_t waiting_bytes = 0;  // What a blocked command keeps while it waits.
   std::optional<Block> block;
   std::optional<std::string> queued_reply;
