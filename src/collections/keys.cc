@@ -16,9 +16,15 @@ void PutOwner(engine::Transaction& transaction, engine::CollectionId id, Name na
                   Encode(engine::Owner{name.family, name.key}), std::nullopt);
 }
 
-void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value) {
-  transaction.Put(name.family,
-                  {name.key, value.bytes.view(), value.own_expiry(), false, value.typed});
+// With `carries`, a TTL that came from its family stays unless its new family has one to give it.
+void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value,
+              bool carries) {
+  table::Entry entry{name.key, value.bytes.view(), value.own_expiry(), false, value.typed};
+  if (carries && value.by_family && !transaction.HasTtl(name.family)) {
+    entry.expiry = value.expiry;
+    entry.expiry_owner = table::ExpiryOwner::kFamily;
+  }
+  transaction.Put(name.family, entry);
 }
 
 }  // namespace
@@ -86,14 +92,14 @@ void Remove(engine::Transaction& transaction, Name name, const engine::Value& va
 
 void Move(engine::Transaction& transaction, Name from, const engine::Value& value, Name to) {
   transaction.Delete(from.family, from.key);
-  PutValue(transaction, to, value);
+  PutValue(transaction, to, value, /*carries=*/to.family != from.family);
   if (const auto id = IdOf(value)) PutOwner(transaction, *id, to);
 }
 
 Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value, Name to) {
   const std::optional<engine::CollectionId> source = IdOf(value);
   if (!source) {
-    PutValue(transaction, to, value);
+    PutValue(transaction, to, value, /*carries=*/true);
     co_return {};
   }
   const std::size_t written_before = transaction.written_bytes();
@@ -102,7 +108,9 @@ Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value
   auto head = decoder.Take<engine::Head>();
   NEAP_CO_LET(const engine::CollectionId id, co_await ClaimId(transaction, to));
   head.id = id;
-  PutValue(transaction, to, {Bytes(Encode(head).append(decoder.rest())), value.own_expiry(), true});
+  PutValue(transaction, to,
+           {Bytes(Encode(head).append(decoder.rest())), value.expiry, true, value.by_family},
+           /*carries=*/true);
 
   const std::string prefix = engine::PrefixOf(id);
   engine::KeyRange rest = engine::MembersOf(*source);

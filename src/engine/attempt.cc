@@ -483,8 +483,10 @@ Retention Attempt::RetentionOf(FamilyIndex family) const {
 table::Entry Attempt::Retained(FamilyIndex family, table::Entry entry) {
   const Retention retention = RetentionOf(family);
   first_put_to_expire_ = std::min(first_put_to_expire_, entry.expiry.value_or(Expiry::max()));
-  if (entry.expiry && retention.old_expiries == table::ExpiryOwner::kFamily)
+  if (entry.expiry && entry.expiry_owner == table::ExpiryOwner::kUnsaid &&
+      retention.old_expiries == table::ExpiryOwner::kFamily) {
     entry.expiry_owner = table::ExpiryOwner::kTenant;
+  }
   if (!retention.has_ttl()) return entry;
   if (!life_start_) life_start_ = MovableLifeStart();
   const std::optional<Expiry> bound =

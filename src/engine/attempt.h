@@ -112,6 +112,7 @@ class Attempt final : public Transaction, public internal::Linked {
     if (context_.shared.mend) context_.shared.mend(context_.db);
   }
   void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
+  [[nodiscard]] QueueWork* queue_work() override { return &queue_work_; }
 
   // Call it before a flushed memtable is forgotten.
   void OnFlushed(const Memtable& memtable) { outflushed_ = outflushed_ || OutdatedBy(memtable); }
@@ -146,6 +147,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
+  // For one of those. Its family's TTL has been applied, and must not be taken for its own.
+  void PutBack(FamilyIndex family, const table::Entry& entry) { Add(family, entry); }
   // What it has put back of a value from GetExpired, as an encoded write. A delete takes its place,
   // since a purge may count on the log to gain nothing that has expired.
   [[nodiscard]] Bytes TakeLeftover();
@@ -239,6 +242,7 @@ class Attempt final : public Transaction, public internal::Linked {
   std::string writes_;
   bool oversized_ = false;
   std::optional<bool> grows_;
+  QueueWork queue_work_;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
   std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.

@@ -350,6 +350,7 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
   Bytes writes = attempt.TakeWrites();
   context.shared.counters.logged_bytes += writes.size();
   throttle.Charge(writes.size());
+  quota.OnLogged(*attempt.queue_work());
   const LogIndex index = journal.Append(writes);
   if (attempt.Backdated()) context.backdated_index = index;
   attempt.meter().Logged(writes.size());

@@ -28,12 +28,18 @@ constexpr Duration kRefusalRemembered = 3s;
 constexpr std::size_t kMostPageBytes = 4 * kMaxKeyBytes;
 constexpr std::size_t kUsualPageBytes = 4 * kKiB;
 constexpr std::size_t kWeighingBytes = 128;  // For each key.
+// A worker records a job within this of taking it, and stores it in no more than twice its size.
+constexpr Duration kRecordingTime = 1min;
+constexpr std::uint64_t kFiledPerPoppedByte = 2;
 
 bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Entry& entry) {
   return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
 }
 
-enum class Weight : std::uint8_t { kRemoval, kNoLarger, kLarger };
+struct Weight {
+  bool removal = false;
+  std::uint64_t more_bytes = 0;  // Than it replaces.
+};
 
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
@@ -60,7 +66,7 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
       long_page_bytes += entry.value.size();
     }
   }
-  if (!puts) co_return Weight::kRemoval;
+  if (!puts) co_return Weight{.removal = true};
 
   std::uint64_t before_bytes = 0;
   std::uint64_t after_bytes = 0;
@@ -74,8 +80,8 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
   if (fewer_members <= 0) restated_bytes += long_page_bytes;
-  if (restated_bytes <= before_bytes / 2 && less) co_return Weight::kRemoval;
-  co_return after_bytes <= before_bytes ? Weight::kNoLarger : Weight::kLarger;
+  if (restated_bytes <= before_bytes / 2 && less) co_return Weight{.removal = true};
+  co_return Weight{.more_bytes = after_bytes - std::min(after_bytes, before_bytes)};
 }
 
 }  // namespace
@@ -102,8 +108,14 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   if (at_limit) {
     const Failure refusal = Refusal();
     NEAP_CO_LET(const Weight weight, co_await Weigh(attempt, writes.view(), grows));
-    const bool taken = weight == Weight::kRemoval || ((!grows || weight == Weight::kNoLarger) &&
-                                                      co_await Allow(writes.size(), grows));
+    QueueWork& work = *attempt.queue_work();
+    const bool filed = !work.pipelined && work.files_job() && weight.more_bytes <= fileable_bytes_;
+    work.filed_bytes = filed ? weight.more_bytes : 0;
+    // A pop is never refused, so to refuse its job a place would lose that.
+    bool taken = weight.removal || (work.filed_bytes > 0 && !context_.journal.ShortOfSpace());
+    if (const auto part = taken ? std::nullopt : PartFor(work, grows, weight.more_bytes)) {
+      taken = co_await Allow(writes.size(), *part);
+    }
     if (!taken) {
       NoteRefusal();
       co_return refusal;
@@ -120,12 +132,23 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
       attempt.Delete(family, entry.key);
     } else if (at_limit && IsCachedScript(attempt, family, entry)) {
       NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
-      if (cached) attempt.Put(family, entry);
+      if (cached) attempt.PutBack(family, entry);
     } else {
-      attempt.Put(family, entry);
+      attempt.PutBack(family, entry);
     }
   }
   co_return {};
+}
+
+void Quota::OnLogged(const QueueWork& work) {
+  fileable_bytes_ -= std::min<std::uint64_t>(fileable_bytes_, work.filed_bytes);
+  if (work.takes) job_taken_ = context_.shared.runtime.Now();
+  if (const std::uint64_t room = kFiledPerPoppedByte * work.popped_bytes; room > 0) {
+    // Most pops are never filed, and their room must not add up without end.
+    constexpr std::uint64_t kJobsInHand = 64;
+    const std::uint64_t most = std::max({AllowanceBytes(), kJobsInHand * room, fileable_bytes_});
+    fileable_bytes_ = std::min(fileable_bytes_ + room, most);
+  }
 }
 
 bool Quota::Reached() {
@@ -157,17 +180,31 @@ std::uint64_t Quota::AllowanceBytes() const {
 }
 
 // Overwrites must not keep a queue from being drained. So they get half of it, and none on a full
-// disk, whose slack all of its databases share.
-Task<bool> Quota::Allow(std::size_t bytes, bool grows) {
+// disk, whose slack all of its databases share. Nor may workers' notes end the subscriptions.
+std::optional<Quota::Part> Quota::PartFor(const QueueWork& work, bool grows,
+                                          std::uint64_t more_bytes) const {
+  if ((!grows && work.added == 0) || work.filed_bytes > 0) return Part{.quarters = 4};
+  if (!work.pipelined && more_bytes <= kMostNoteBytes) {
+    if (work.takes) return Part{.quarters = 3};
+    const bool has_job = job_taken_ && context_.shared.runtime.Now() - *job_taken_ < kRecordingTime;
+    if (work.added == QueueWork::kSetup || (work.records_job() && has_job)) {
+      return Part{.quarters = 2};
+    }
+  }
+  if (more_bytes == 0) return Part{.quarters = 2, .on_full_disk = false};
+  return std::nullopt;
+}
+
+Task<bool> Quota::Allow(std::size_t bytes, Part part) {
   io::Runtime& runtime = context_.shared.runtime;
   for (const Uptime deadline = runtime.Now() + kFlushWait;;) {
     const std::uint64_t allowance = AllowanceBytes();
     if (context_.journal.ShortOfSpace() &&
-        (grows || bytes > allowance || context_.journal.OutOfSlack())) {
+        (!part.on_full_disk || bytes > allowance || context_.journal.OutOfSlack())) {
       co_return false;
     }
     if (least_held_bytes_ &&
-        tree_.size_bytes() >= *least_held_bytes_ + (allowance / (grows ? 2 : 1))) {
+        tree_.size_bytes() >= *least_held_bytes_ + (allowance * part.quarters / 4)) {
       Rare<"engine: only deletes are taken">();
       co_return false;
     }

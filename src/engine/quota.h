@@ -19,6 +19,9 @@ inline constexpr char kScriptMark = 's';
 
 class Quota {
  public:
+  // What a worker stores as it takes a job or ends it: a lock, an event, a result.
+  static constexpr std::size_t kMostNoteBytes = 8 * kKiB;
+
   Quota(const Context& context, const Memtables& memtables, const Tree& tree, Flusher& flusher)
       : context_(context), memtables_(memtables), tree_(tree), flusher_(flusher) {}
 
@@ -26,13 +29,21 @@ class Quota {
   [[nodiscard]] bool Limits(bool grows);
   // Writes take space until what they replace is reclaimed. So at the limit a transaction loses the
   // range deletes that would delete nothing. A removal is always taken. One that stores no more, or
-  // only what a command that can't grow must note, is taken while an allowance lasts.
+  // only what a worker or a command that can't grow must note, is taken while an allowance lasts.
   Task<Result<>> Vet(Attempt& attempt, bool grows);
+  // Call it for every transaction, since a job may be taken just before the limit is reached.
+  void OnLogged(const QueueWork& work);
   // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
   // fro, and a report must not miss that.
   [[nodiscard]] std::optional<NodeName> FullDisk() const;
 
  private:
+  // How much of the allowance a kind of write may use up.
+  struct Part {
+    std::uint64_t quarters = 0;
+    bool on_full_disk = true;
+  };
+
   [[nodiscard]] std::uint64_t held_bytes() const {
     return tree_.size_bytes() + memtables_.memory_bytes();
   }
@@ -41,8 +52,11 @@ class Quota {
   [[nodiscard]] bool AtLimit() const;
   // The files may grow by this much while it is at the limit, and as much again may be unflushed.
   [[nodiscard]] std::uint64_t AllowanceBytes() const;
+  // For a transaction that is no removal. Absent if it is new data.
+  [[nodiscard]] std::optional<Part> PartFor(const QueueWork& work, bool grows,
+                                            std::uint64_t more_bytes) const;
   // Takes the bytes out of the allowance, after a flush if need be.
-  Task<bool> Allow(std::size_t bytes, bool grows);
+  Task<bool> Allow(std::size_t bytes, Part part);
   [[nodiscard]] Failure Refusal() const;
   void NoteRefusal();
 
@@ -53,6 +67,8 @@ class Quota {
   std::optional<std::uint64_t> least_held_bytes_;  // Since it came to the limit.
   std::uint64_t allowed_bytes_ = 0;                // Since the flush through `allowed_after_`.
   LogIndex allowed_after_ = 0;
+  std::optional<Uptime> job_taken_;                     // The last time.
+  std::uint64_t fileable_bytes_ = kMostNoteBytes;       // Pops have made room for so many.
   std::optional<std::pair<NodeName, Uptime>> refused_;  // The last time, for a full disk.
 };
 

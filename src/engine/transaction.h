@@ -18,6 +18,7 @@
 #include "base/task.h"
 #include "base/time.h"
 #include "engine/listing.h"
+#include "engine/queue_work.h"
 #include "table/cursor.h"
 #include "table/entry.h"
 #include "table/lookup.h"
@@ -206,6 +207,8 @@ class Transaction {
   // A body that was begun as one that may grow can say, before each such part, whether it really
   // can. If it says so of none, a quota takes it for one that can't.
   virtual void NoteStep(bool /*grows*/) {}
+  // For its commands to fill in. Null if it has no quota to meet.
+  [[nodiscard]] virtual QueueWork* queue_work() { return nullptr; }
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {

@@ -8,6 +8,7 @@
 #include "redis/limits.h"
 #include "redis/precedence.h"
 #include "redis/pubsub/board.h"
+#include "redis/queue_work.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
@@ -130,6 +131,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
     }
     ++call.footer.steps_done;
+    NoteQueueWork(call, command->signature);
     if (header.block_steps) NEAP_CO_TRY(CheckWhole(command->signature, call));
 
     // A batch is logged in one turn, so beside other tenants it ends sooner.

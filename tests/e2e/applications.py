@@ -1,6 +1,8 @@
 """The jobs that test_applications.py gives to Celery's and RQ's workers."""
 
 import os
+import time
+from pathlib import Path
 
 from celery import Celery
 
@@ -13,3 +15,13 @@ def square(number):
 
 
 square_task = app.task(square)
+
+
+def note(folder, number):
+    """Leaves a file of that name, and ends once the folder has one called "go"."""
+    Path(folder, str(number)).touch()
+    while not Path(folder, "go").exists():
+        time.sleep(0.05)
+
+
+note_task = app.task(note, acks_late=True, ignore_result=True)

@@ -44,6 +44,17 @@ class Tenant:
         self.cluster.kill(self.primary)
         wait_until(answers)
 
+    def takes_writes(self):
+        with contextlib.suppress(redis.ResponseError):
+            return self.client.set(os.urandom(8).hex(), os.urandom(50_000))
+
+    def reach_quota(self):
+        """So far past it that what its workers remove does not end that."""
+        for _ in range(100):
+            wait_until(self.takes_writes)
+        self.cluster.run("db", "set", "acme", "--max-bytes", "2MiB")
+        wait_until(lambda: not self.takes_writes())
+
     @contextlib.contextmanager
     def running(self, *command):
         """Yields a function that waits for something, as a supervisor of the worker.
@@ -151,3 +162,45 @@ def test_bullmq(tenant, node_clients):
         assert squares() == [number * number for number in range(1, 10)]
         tenant.fail_over()
         assert squares() == [number * number for number in range(1, 10)]
+
+
+@pytest.mark.parametrize("library", ["celery", "rq"])
+def test_a_worker_that_meets_the_quota_runs_every_job(tenant, tmp_path, library):
+    folder = tmp_path / "jobs"
+    folder.mkdir()
+    for number in range(8):
+        if library == "rq":
+            rq.Queue(connection=tenant.client).enqueue(applications.note, str(folder), number)
+        else:
+            celery.Celery(broker=tenant.url).send_task("applications.note", [str(folder), number])
+    command = (["rq.cli", "worker", "--url", tenant.url] if library == "rq" else
+               ["celery", "-A", "applications", "worker", "-P", "solo", "--prefetch-multiplier=1"])
+    with tenant.running(*command) as wait:
+        wait((folder / "0").exists)
+        tenant.reach_quota()
+        (folder / "go").touch()
+        wait(lambda: all((folder / str(number)).exists() for number in range(8)))
+
+
+@pytest.mark.release_only
+def test_bullmq_at_the_quota(tenant, node_clients):
+    @contextlib.contextmanager
+    def producer():
+        def add(job):
+            print(job, file=node.stdin, flush=True)
+            return node.stdout.readline().strip()
+
+        with subprocess.Popen(["timeout", "120", "node", "flows.js", tenant.url], cwd=node_clients,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+            yield add
+
+    with producer() as add:
+        assert [add(f"early-{number}") for number in range(20)] == ["added"] * 20
+    tenant.reach_quota()
+    subprocess.run(["node", "drain.js", tenant.url, "20"], cwd=node_clients, timeout=60, check=True)
+    with producer() as add:  # It sends its script's text only with the first.
+        assert "its limit" in add("refused")
+        tenant.cluster.run("db", "set", "acme", "--max-bytes", "1GiB")
+        wait_until(tenant.takes_writes)
+        assert add("late") == "added"
+    assert tenant.client.exists("bull:q:late")

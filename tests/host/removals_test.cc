@@ -1,7 +1,7 @@
 // On a full disk, and far past its quota, a database takes whatever leaves no more of it.
 #include <gmock/gmock.h>
 
-#include "tests/host/cluster.h"
+#include "tests/host/tenant.h"
 
 namespace neap::host {
 namespace {
@@ -56,7 +56,16 @@ class Removals : public testing::TestWithParam<bool> {
                 testing::HasSubstr(GetParam() ? "disk space" : "its limit"));
   }
 
+  // The reply to EXEC.
+  std::string DoBlock(const std::vector<Command>& commands) {
+    Tenant client(cluster_, laptop_, 0);
+    client.Do({"MULTI"});
+    for (const Command& command : commands) client.Do(command);
+    return client.Do({"EXEC"});
+  }
+
   Cluster cluster_{3};
+  sim::Machine& laptop_ = cluster_.world().AddMachine("laptop");
 };
 
 TEST_P(Removals, EmptyEveryKindOfCollection) {
@@ -97,6 +106,61 @@ TEST_P(Removals, AQueueCanBeDrainedByWayOfAnother) {
     EXPECT_EQ(Do({"LREM", "working", "1", Member(i)}), "1");
   }
   EXPECT_EQ(Do({"EXISTS", "list", "working"}), "0");
+}
+
+// As BullMQ does.
+TEST_P(Removals, AWorkerMayLockTheJobThatItTakes) {
+  const std::string take =
+      "local job = redis.call('LMOVE', KEYS[1], 'active', 'LEFT', 'LEFT') "
+      "redis.call('SET', 'lock', ARGV[1], 'PX', 30000) return job";
+  ExpectRefused({"EVAL", take, "1", "no-list", "token"});
+  ExpectRefused({"EVAL", take, "1", "list", std::string(10'000, 't')});
+  for (int i = 0; i < 3; ++i) {
+    EXPECT_EQ(Do({"EVAL", take, "1", "list", "token"}), Member(i));
+    EXPECT_EQ(Do({"DEL", "active", "lock"}), "2");
+  }
+}
+
+TEST_P(Removals, APopIsNoExcuseForTheRestOfItsPipeline) {
+  Tenant client(cluster_, laptop_, 0);
+  client.Send({"LPOP", "list"});
+  client.Send({"SET", "new", std::string(1000, 'n')});
+  EXPECT_EQ(client.Receive(), Member(0));
+  EXPECT_THAT(client.Receive(), testing::StartsWith("-"));
+}
+
+// As Celery does, on another connection.
+TEST_P(Removals, AWorkerMayFileTheJobThatItHasPopped) {
+  for (int i = 0; i < 3; ++i) {
+    const std::string job = Do({"LPOP", "list"});
+    ExpectRefused({"HSET", "unacked", "tag", job});
+    EXPECT_EQ(DoBlock({{"ZADD", "index", "1", "tag"}, {"HSET", "unacked", "tag", job}}), "[1 1]");
+    EXPECT_EQ(DoBlock({{"ZREM", "index", "tag"}, {"HDEL", "unacked", "tag"}}), "[1 1]");
+  }
+  EXPECT_THAT(DoBlock({{"ZADD", "index", "1", "tag"},
+                       {"HSET", "unacked", "tag", std::string(20'000, 'j')}}),
+              testing::StartsWith("-"));
+}
+
+TEST_P(Removals, OnlyANoteIsFiledWithoutAPop) {
+  int filed = 0;
+  for (int i = 0; i < 20; ++i) {
+    const std::string name = std::to_string(i);
+    const std::string reply = DoBlock({{"ZADD", "index" + name, "1", "tag"},
+                                       {"HSET", "new" + name, "tag", std::string(1000, 'j')}});
+    filed += reply == "[1 1]" ? 1 : 0;
+  }
+  EXPECT_LE(filed, 8);
+}
+
+TEST_P(Removals, NewStreamsAndLargeScriptsAreNewData) {
+  ExpectRefused({"XGROUP", "CREATE", "new", "workers", "0", "MKSTREAM"});
+  ExpectRefused({"EVAL", "return redis.call('XGROUP', 'CREATE', 'new', 'g', 0, 'MKSTREAM')", "0"});
+  ExpectRefused({"SCRIPT", "LOAD", "--" + std::string(9000, 's')});
+  // A worker needs these to begin.
+  EXPECT_EQ(Do({"XGROUP", "CREATE", "stream", "workers", "0", "MKSTREAM"}), "OK");
+  const std::string sha = Do({"SCRIPT", "LOAD", "return redis.call('LPOP', 'list')"});
+  EXPECT_EQ(Do({"EVALSHA", sha, "0"}), Member(0));
 }
 
 // These hosts are so small that it needs the pool to reclaim the old pages on the way.
@@ -145,6 +209,10 @@ TEST_P(Removals, AreNoExcuseToStoreAValueAgainWithoutEnd) {
   EXPECT_LT(most, before + (3 * kMiB));
   ExpectRefused({"EXPIRE", "noise-0", "10000"});
   EXPECT_EQ(Do({"LPOP", "list"}), Member(0));
+  if (!GetParam()) {
+    EXPECT_EQ(DoBlock({{"ZADD", "index", "1", "tag"}, {"HSET", "unacked", "tag", Member(0)}}),
+              "[1 1]");
+  }
   EXPECT_EQ(Do({"DEL", "noise-0"}), "1");
   EXPECT_EQ(cluster_.InSync().size(), 3);
 }

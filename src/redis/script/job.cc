@@ -7,6 +7,7 @@
 #include "redis/info.h"
 #include "redis/limits.h"
 #include "redis/precedence.h"
+#include "redis/queue_work.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis::script {
@@ -69,7 +70,9 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
   if (call.transaction.has_waiters()) co_await GiveWayToBlocked(call, *signature);
   call.transaction.NoteStep(signature->access == Access::kGrow);
-  co_return co_await command->run(call);
+  NEAP_CO_TRY(co_await command->run(call));
+  NoteQueueWork(call, *signature);
+  co_return {};
 }
 
 }  // namespace

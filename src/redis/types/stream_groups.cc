@@ -1,4 +1,5 @@
 // XGROUP and XINFO.
+#include "redis/queue_work.h"
 #include "redis/types/streams.h"
 
 namespace neap::redis {
@@ -48,7 +49,10 @@ Task<Result<>> SetGroup(Call& call, bool creates) {
   if (old && creates) co_return Refusal("BUSYGROUP Consumer Group name already exists");
   NEAP_CO_TRY(CheckName(call.args[3]));
   NEAP_CO_TRY(co_await stream.Put(key, Encode(group)));
-  if (!stream.existed()) NEAP_CO_TRY(co_await stream.PutSummary(summary));
+  if (!stream.existed()) {
+    NoteNewData(call);
+    NEAP_CO_TRY(co_await stream.PutSummary(summary));
+  }
   call.reply.Ok();
   co_return co_await stream.Save();
 }

@@ -1,0 +1,28 @@
+# 14.1, 21.22 and 20.60: what a database may store at its quota
+
+| id | found by | how it showed |
+| --- | --- | --- |
+| 14.1 | a test of applications | BullMQ ran no job, since the script that takes one also sets a lock |
+| 21.22 | a test of clients and applications, by a model that had not written them | Celery lost a task: its pop was taken, and the write that files the task was refused |
+| 20.60 | a reading of the code against the promises | `XGROUP CREATE ... MKSTREAM` and `SCRIPT LOAD` stored new data |
+
+**Cause.** `Quota::Vet` went by one mark on each command, whether it can grow. A worker's notes had it, and these two lacked it.
+
+**Fix.** At the limit a database takes what is needed to work off a queue, and no other growth. Commands record what they did in `engine/queue_work.h`, and [the manual](../../docs/engine.md#quotas) has the table.
+A pop is never refused, so the job that it hands out must always find a place. Pops therefore make room of their own for that, twice their size, which does not end with the allowance.
+It is counted before the limit too, since the limit may come between the two writes.
+
+**Rejected.**
+
+- To let all small growth draw on the allowance: producers would use it up, and then the task is lost all the same.
+- To excuse a whole pipeline for a pop in it: a `SET` beside the pop would be taken.
+- To give the room to the connection that popped: Celery files the task on another. To give it to any write: whoever is retrying a refused write would get it first.
+- To refuse every `SCRIPT LOAD`: redis-py loads each script before its first use, also one that only removes.
+
+**Cost.** A few comparisons for each write. A database whose workers file jobs and never finish them can pass its quota by the size of its lists.
+
+**What is left.** A worker that starts at the quota can't register, and so takes nothing. A new primary knows of no pops, so it files only 8 KiB of jobs that were popped before it led.
+
+**Why it was missed.** The simulation's workers take a job with one command, and no test ran a real worker at the quota.
+
+**Tests.** `Removals` in `host_test`, `test_a_worker_that_meets_the_quota_runs_every_job` and `test_bullmq_at_the_quota`.
