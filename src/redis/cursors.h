@@ -29,18 +29,17 @@ class Cursors {
 
   // Random, so that one from another host or from before a restart is not taken for one of ours.
   [[nodiscard]] std::uint64_t Draw();
-  // `db` is whose memory it takes.
-  void Save(const std::string& tenant, Bookmark bookmark, DbId db = {});
+  // A cursor belongs to `db`, and not to its name, which may go to another database.
+  void Save(const std::string& name, Bookmark bookmark, DbId db);
   // The key to go on from. The cursor still works afterwards, for a client that has to retry.
-  [[nodiscard]] std::optional<std::string> Use(const std::string& tenant, FamilyIndex family,
-                                               std::uint64_t cursor);
+  [[nodiscard]] std::optional<std::string> Use(DbId db, FamilyIndex family, std::uint64_t cursor);
 
  private:
   struct Entry {
     [[nodiscard]] std::uint64_t cursor() const { return bookmark.cursor; }
     [[nodiscard]] std::size_t bytes() const;
 
-    std::string tenant;
+    DbId db{};
     Bookmark bookmark;
     Uptime saved;
     bool unused = true;
@@ -52,14 +51,14 @@ class Cursors {
                  boost::multi_index::sequenced<>,
                  boost::multi_index::ordered_unique<boost::multi_index::key<&Entry::cursor>>,
                  boost::multi_index::ordered_non_unique<
-                     boost::multi_index::key<&Entry::tenant, &Entry::unused>>>>;
+                     boost::multi_index::key<&Entry::db, &Entry::unused>>>>;
 
   void Forget(const Entry& entry);
 
   io::Runtime& runtime_;
   tenancy::Shares& shares_;
   Entries entries_;
-  std::map<std::string, tenancy::Claim> claims_;
+  std::map<DbId, tenancy::Claim> claims_;
   std::size_t bytes_ = 0;
 };
 
