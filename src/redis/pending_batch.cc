@@ -77,7 +77,7 @@ void PendingBatch::Drop(std::size_t steps) {
   if (steps >= size()) {
     Recycle(steps_);
     encoded_.Reset();
-    start_ = 0;
+    start_ = isolated_ = 0;
     return;
   }
   for (const Entry& entry : std::span(steps_).first(steps)) start_ += entry.size_bytes;
