@@ -27,7 +27,8 @@ unsigned BitAt(std::string_view text, std::uint64_t at) {
 
 // Some bits, read as a number.
 struct Field {
-  static Result<Field> Parse(Call& call, std::string_view type, std::string_view offset) {
+  static Result<Field> Parse(Call& call, std::string_view type, std::string_view offset,
+                             bool writes) {
     const bool is_signed = type.starts_with('i') || type.starts_with('I');
     const bool known = is_signed || type.starts_with('u') || type.starts_with('U');
     const std::int64_t bits = known ? ParseInteger(type.substr(1)).value_or(0) : 0;
@@ -40,7 +41,10 @@ struct Field {
     const Wide first =
         Wide{ParseInteger(offset.substr(in_fields ? 1 : 0)).value_or(-1)} * (in_fields ? bits : 1);
     if (first < 0) return Refusal(kBadOffset);
-    if (first + bits > Wide{8} * engine::kMaxValueBytes) return call.TooLong(kBadOffset);
+    if (first + bits > Wide{8} * engine::kMaxValueBytes) {
+      const auto size_bytes = static_cast<std::uint64_t>(std::min<Wide>(first / 8, INT64_MAX)) + 1;
+      return writes ? call.TooLong(kBadOffset, size_bytes) : Refusal(kBadOffset);
+    }
     return Field{static_cast<std::uint64_t>(first), static_cast<unsigned>(bits), is_signed};
   }
 
@@ -68,8 +72,8 @@ struct Field {
   bool is_signed = false;
 };
 
-Result<Field> ToBit(Call& call, std::string_view offset) {
-  return offset.starts_with('#') ? Refusal(kBadOffset) : Field::Parse(call, "u1", offset);
+Result<Field> ToBit(Call& call, std::string_view offset, bool writes) {
+  return offset.starts_with('#') ? Refusal(kBadOffset) : Field::Parse(call, "u1", offset, writes);
 }
 
 Result<std::string> Widened(Call& call, const Found& old, std::size_t least_bytes) {
@@ -90,13 +94,13 @@ void Store(Call& call, const Found& old, std::string_view text) {
 }
 
 Task<Result<>> GetBit(Call& call) {
-  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2]));
+  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2], /*writes=*/false));
   NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
   co_return call.Answer(bit.Read(TextOf(value)));
 }
 
 Task<Result<>> SetBit(Call& call) {
-  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2]));
+  NEAP_CO_LET(const Field bit, ToBit(call, call.args[2], /*writes=*/true));
   if (call.args[3] != "0" && call.args[3] != "1")
     co_return Refusal("ERR bit is not an integer or out of range");
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
@@ -237,7 +241,7 @@ Result<std::vector<Operation>> ParseOperations(Call& call, Args words) {
     const std::size_t size = next.verb == kGet ? 3 : 4;
     if (words.size() < size || (next.verb == kGet && !IsWord(words[0], "get")))
       return SyntaxError();
-    NEAP_LET(next.field, Field::Parse(call, words[1], words[2]));
+    NEAP_LET(next.field, Field::Parse(call, words[1], words[2], next.verb != kGet));
     NEAP_LET(next.amount, next.verb == kGet ? 0 : ToInteger(words[3]));
     operations.push_back(next);
     words = words.subspan(size);

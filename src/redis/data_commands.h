@@ -75,8 +75,10 @@ struct Call {
     reply.Error(error);
     return {};
   }
-  Failure TooLong(std::string_view error) {
-    too_long = true;
+  // It needs a string of that size. Past Redis's own default limit, that is an error like any
+  // other.
+  Failure TooLong(std::string_view error, std::uint64_t size_bytes = 0) {
+    too_long = size_bytes <= 512 * kMiB;
     return Refusal(error);
   }
   Result<> Answer(std::integral auto number) {

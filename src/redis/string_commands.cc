@@ -71,7 +71,9 @@ Task<Result<>> GetRange(Call& call) {
 // Writes `part` over the value from `offset`, padding with zeros to get there.
 Task<Result<>> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
   static std::array<char, engine::kMaxValueBytes> zeros;  // Never written, so it takes no memory.
-  if (offset + part.size() > engine::kMaxValueBytes) co_return call.TooLong(kTooLong);
+  if (const std::size_t end = offset + part.size(); end > engine::kMaxValueBytes) {
+    co_return call.TooLong(kTooLong, end);
+  }
   const std::string_view text = TextOf(old);
   const std::string_view before = text.substr(0, offset);
   const std::string_view after = text.substr(std::min(offset + part.size(), text.size()));
