@@ -44,10 +44,21 @@ What is left of the list is kept in `Sleepers` for the next waiter, and the log 
 
 `BLMOVE` gets `TRYAGAIN`, since it would bring back an element that others have seen expire. So does a pop from a large collection, whose members may have been removed already.
 
-**What is left.** A null, if the primary changes or the waiter's place lapses, and a flush also comes before its next try. That is linearizable, but not what Redis does.
+**What that left.** A null, if the primary changed or the waiter's place lapsed, and a flush also came before its next try.
+
+Now a transaction that puts a collection with under a minute to live also logs a trace (`engine/traces.h`): 15 bytes in the hidden family, under 32 bits of the key's hash, for two minutes.
+A try that finds nothing, has lost its place, and finds a trace from after its wait began gets `TRYAGAIN`. A longer life can be missed only by a host that was away for as long. That host knows it, and gives the error in place of the null.
+It can't know if its clocks stood still for all of that time. But its last try then comes that much too late by the database's time, so the primary gives the error.
+
+| option that lost | why |
+| --- | --- |
+| An error whenever a place is lost and a flush has come | Every hand-over flushes, so every idle worker would get one |
+| The time of the last such put, in the manifest | It needs format 4, and one rate limiter would bring errors to every waiter of its database |
+| A trace only at keys that are awaited | The primary doesn't know of a waiter whose place has lapsed, or that has yet to come back after a failover |
+| 16 bits of hash, so that there are few traces | A rate limiter with many keys would leave all of them, and every waiter of its database would get an error at each failover |
 
 **Why the simulation missed it.** Such a null passes a check of linearizability.
 
-**The cost.** A blocked client's try that finds nothing looks the key up once more. Not measured.
+**The cost.** A blocked client's try that finds nothing looks the key up once more. Each collection with a short life adds its trace to a log entry. Neither was measured.
 
 **The tests** are `ExpiredPush`, and `Precedence.AListThatExpiresAtOnceStillServesItsWaiter`.

@@ -39,6 +39,10 @@ constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 // With the leeway that a lag leaves out, no key is served 0.2 s after its end.
 constexpr Duration kUnnoticedLag = 150ms;
 
+Duration PrecedenceOver(const KeyUse& use) {
+  return use.writes ? kPrecedence : kPrecedenceOverReads;
+}
+
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
   if (meter.ShouldRest()) co_await meter.Rest();
@@ -124,6 +128,15 @@ Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::
   got_expired_ = true;
   value->by_family = false;  // Or putting it back would start its family's TTL again.
   co_return value;
+}
+
+Task<Result<bool>> Attempt::MayHaveMissed(FamilyIndex family, std::string_view key, Instant since) {
+  if (sleepers_.lines().Find(since) != nullptr) co_return false;
+  const std::string name = Traces::KeyOf(family, key);
+  NEAP_CO_LET(const std::optional<Value> trace, co_await Get(hidden_family(), name));
+  if (!trace || !trace->expiry || !Traces::LeftSince(*trace->expiry, since, now_)) co_return false;
+  NEAP_CO_LET(const std::optional<Value> value, co_await Get(family, key));
+  co_return !value;
 }
 
 void Attempt::NoteRead(FamilyIndex family, const HashedKey& key) {
@@ -355,19 +368,25 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
 }
 
 Task<Result<Tally>> Attempt::CountAll(FamilyIndex family, std::string ticket) {
+  NEAP_CO_LET(Tallies tallies, co_await CountFamilies({family}, std::move(ticket)));
+  co_return Tally{tallies.next ? 0 : tallies.keys.front(), std::move(tallies.next)};
+}
+
+Task<Result<Tallies>> Attempt::CountFamilies(std::vector<FamilyIndex> families,
+                                             std::string ticket) {
   NEAP_CO_LET(const Census::Ticket parsed, census_.Parse(ticket));
   std::optional<Census::Total> total;
   // The census may need the writers' turn.
   if (series_.hold == Hold::kNobody) {
-    NEAP_CO_LET(total, co_await census_.Advance(family, parsed, meter_));
+    NEAP_CO_LET(total, co_await census_.Advance(std::move(families), parsed, meter_));
   }
   lapses_ = memtables_.lapses();
-  if (!total) co_return Tally{.next = Census::TextOf(parsed)};
+  if (!total) co_return Tallies{.next = Census::TextOf(parsed)};
   now_ = total->time;
   lag_ = total->lag;
   first_to_expire_ = total->first_to_expire;
   observed_index_ = total->index;
-  co_return Tally{total->keys};
+  co_return Tallies{std::move(total->keys)};
 }
 
 // The mark has committed by the time it is told, so every later primary's log has it too.
@@ -390,7 +409,7 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   if (!Outdated() && !context_.exclusive_since) {
     // A subscriber takes no turn.
     const bool precedes = vigil.takes || vigil.family != hidden_family();
-    co_await sleepers_.Await(vigil, precedes);
+    co_await (precedes ? sleepers_.Await(vigil) : sleepers_.Listen(vigil));
   }
   // What it read decides nothing that anyone is told, so it need not be run again.
   key_reads_.clear();
@@ -399,13 +418,23 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   first_to_expire_ = Expiry::max();
 }
 
-std::size_t Attempt::CountAwaitedPuts() {
+void Attempt::WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> destination) {
+  Lines::Client client{HashesOf(vigil.family, vigil.keys), role};
+  if (destination) client.destination = HashOf(vigil.family, *destination);
+  visit_ = Sleepers::Visit{vigil.since, std::move(client)};
+}
+
+bool Attempt::MakesReady(FamilyIndex family, std::optional<std::string_view> key) {
+  if (!has_news()) return false;
+  const Lines& lines = sleepers_.lines();
   for (std::string_view rest = writes().substr(counted_bytes_); !rest.empty();) {
     const Write write = TakeWrite(rest);
-    if (!write.entry.tombstone && Awaited(write.family, write.entry.key)) ++awaited_puts_;
+    const KeyHash written = HashOf(write.family, write.entry.key);
+    if (lines.WouldMakeReady(write, written)) made_ready_.insert(written);
   }
   counted_bytes_ = writes_.size();
-  return awaited_puts_;
+  if (!key || lines.has_movers()) return !made_ready_.empty();
+  return made_ready_.contains(HashOf(family, *key));
 }
 
 Uptime Attempt::GivingWaySince() {
@@ -413,7 +442,12 @@ Uptime Attempt::GivingWaySince() {
   return *series_.giving_way_since;
 }
 
-Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
+bool Attempt::MustGiveWay(Sleepers::Obstacle obstacle, Duration most) {
+  return context_.shared.runtime.Now() < GivingWaySince() + most && obstacle();
+}
+
+Task<> Attempt::AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh) {
+  if (!MustGiveWay(obstacle, most)) co_return;
   const Uptime began = context_.shared.runtime.Now();
   series_.has_given_way = true;
   if (series_.hold != Hold::kNobody) {
@@ -421,33 +455,46 @@ Task<> Attempt::AwaitWay(std::uint64_t hash, Removal removal) {
     barged_ = barged_ || began - began_ < kPrecedence;
     co_return;
   }
-  co_await sleepers_.GiveWay(hash, removal, GivingWaySince());
+  co_await sleepers_.GiveWay(obstacle, GivingWaySince() + most);
   gave_way_for_ += context_.shared.runtime.Now() - began;
+  barged_ = barged_ || afresh;
 }
 
-Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, Removal removal) {
+Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, KeyUse use) {
   // It may write the key unread, and a push that comes before it is logged changes who goes first.
   if (meter_.Take(sizeof(KeyRead))) NoteRead(family, memtables_.Hash(key));
-  removal.spared_puts -= std::min(removal.spared_puts, CountAwaitedPuts());
-  if (const auto hash = sleepers_.Ahead(family, key, removal, GivingWaySince())) {
-    co_await AwaitWay(*hash, removal);
-  }
+  const auto obstacle = [&, hash = HashOf(family, key)] {
+    return sleepers_.lines().AheadAt(hash, use, GivingWaySince());
+  };
+  co_await AwaitWay(obstacle, PrecedenceOver(use), /*afresh=*/!series_.writes);
 }
 
-Task<> Attempt::GiveWayEverywhere(Removal removal) {
-  std::optional<std::uint64_t> hash;
-  while ((hash = sleepers_.NextAhead(hash, removal, GivingWaySince()))) {
-    co_await AwaitWay(*hash, removal);
+Task<> Attempt::GiveWayEverywhere(KeyUse use) {
+  const auto obstacle = [&] { return sleepers_.lines().AheadAnywhere(use, GivingWaySince()); };
+  co_await AwaitWay(obstacle, PrecedenceOver(use), /*afresh=*/!series_.writes);
+  if (!use.writes) co_return;
+  if (sweep_ && use.only_family != sweep_->only_family) use.only_family.reset();
+  sweep_ = use;
+}
+
+// Meanwhile its keys may have become ready in another order.
+Task<> Attempt::AwaitTurn(FamilyIndex family, std::string_view key, Instant since) {
+  const Lines::Place place{HashOf(family, key), since};
+  const auto obstacle = [&] { return sleepers_.lines().AheadOf(place); };
+  const Lines::Client* const client = sleepers_.lines().Find(since);
+  if (barged_ || client == nullptr || !sleepers_.lines().IsReady(place.key)) co_return;
+  const Duration most = client->role == Role::kConsumer ? kConsumersPrecedence : kPrecedence;
+  // It must not keep others waiting at one key while it waits for them at the next.
+  if (const auto last = std::exchange(looking_at_, place)) {
+    if (Outdated()) co_return;
+    sleepers_.OnLooked(*last);
   }
-  if (sweep_) {
-    removal.later_puts = removal.later_puts || sweep_->later_puts;
-    if (removal.only_family != sweep_->only_family) removal.only_family.reset();
-  }
-  sweep_ = removal;
+  co_await AwaitWay(obstacle, most, /*afresh=*/true);
 }
 
 bool Attempt::MustGiveWayAgain() {
-  if (!sweep_ || !overtaken() || !sleepers_.NextAhead({}, *sweep_, GivingWaySince())) return false;
+  const auto obstacle = [&] { return sleepers_.lines().AheadAnywhere(*sweep_, GivingWaySince()); };
+  if (!sweep_ || !overtaken() || !MustGiveWay(obstacle, kPrecedence)) return false;
   return series_.has_given_way = true;
 }
 
@@ -460,7 +507,10 @@ KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
 }
 
 void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
-  if (Admit(entry.key.size(), entry.value.size())) Add(family, Retained(family, entry));
+  if (!Admit(entry.key.size(), entry.value.size())) return;
+  const table::Entry retained = Retained(family, entry);
+  traces_.NotePut(family, retained, now_);
+  Add(family, retained);
 }
 
 bool Attempt::Admit(std::size_t key_bytes, std::size_t value_bytes) {
@@ -605,6 +655,11 @@ bool Attempt::Backdated() const {
 void Attempt::TakeEffect() {
   writer_.reset();
   RestartLives();
+  if (has_writes() && !traces_.empty()) {
+    const std::size_t own_bytes = writes_.size();
+    traces_.AppendTo(writes_, hidden_family(), context_.journal.KeyNow());
+    NoteNoNews(writes_.size() - own_bytes);
+  }
   if (!accesses_.wanted()) return;
   for (const KeyRead& read : key_reads_) accesses_.NoteKey(read.family, read.hash);
   accesses_.NoteWrites(writes_, hidden_family());

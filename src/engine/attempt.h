@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "engine/accesses.h"
@@ -20,6 +21,7 @@
 #include "engine/memtable.h"
 #include "engine/sleepers.h"
 #include "engine/time_use.h"
+#include "engine/traces.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
 #include "engine/verdict.h"
@@ -77,29 +79,33 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<Result<Listing>> List(FamilyIndex family, Query query) override;
   Task<Result<Tally>> Count(FamilyIndex family, std::string start) override;
   Task<Result<Tally>> CountAll(FamilyIndex family, std::string ticket) override;
+  Task<Result<Tallies>> CountFamilies(std::vector<FamilyIndex> families,
+                                      std::string ticket) override;
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
-  [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
+  [[nodiscard]] bool has_waiters() const override { return !sleepers_.lines().empty(); }
+  [[nodiscard]] bool has_ready_keys() const override { return sleepers_.lines().has_ready_keys(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
-    return sleepers_.Awaited(family, key);
+    return sleepers_.lines().Awaited(HashOf(family, key));
   }
-  [[nodiscard]] bool HasPutAwaited() override { return CountAwaitedPuts() > 0; }
-  [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) override {
-    return sleepers_.UnseenPuts(family, key) + CountAwaitedPuts();
+  [[nodiscard]] bool MakesReady(FamilyIndex family, std::optional<std::string_view> key) override;
+  void NoteNoNews(std::size_t written_bytes) override { no_news_bytes_ += written_bytes; }
+  Task<> GiveWay(FamilyIndex family, std::string_view key, KeyUse use) override;
+  Task<> GiveWayEverywhere(KeyUse use) override;
+  [[nodiscard]] std::vector<std::size_t> ReadyKeys(FamilyIndex family,
+                                                   std::span<const std::string_view> keys,
+                                                   Instant since) const override {
+    return sleepers_.lines().ReadyFor(since, HashesOf(family, keys));
   }
-  Task<> GiveWay(FamilyIndex family, std::string_view key, Removal removal) override;
-  Task<> GiveWayEverywhere(Removal removal) override;
-  Task<> StandBy(FamilyIndex family, std::string_view key, Instant since) override {
-    if (series_.hold == Hold::kNobody) co_await sleepers_.StandBy(family, key, since);
-  }
+  Task<> AwaitTurn(FamilyIndex family, std::string_view key, Instant since) override;
   Task<Result<std::optional<Value>>> GetExpired(FamilyIndex family, std::string_view key,
                                                 Instant since) override;
+  Task<Result<bool>> MayHaveMissed(FamilyIndex family, std::string_view key,
+                                   Instant since) override;
   Instant NewWait() override { return sleepers_.NewWait(now_); }
-  void EndPrecedence(FamilyIndex family, std::span<const std::string_view> keys,
-                     const TryOutcome& outcome) override {
-    visit_.emplace(family, keys, outcome);
-  }
+  void WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> destination) override;
+  void EndWait(Instant since) override { visit_ = Sleepers::Visit{since}; }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
   Task<> PutGradually(FamilyIndex family, table::Entry entry,
@@ -129,11 +135,13 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool Passed() const { return accesses_.Passed(writes_, hidden_family(), began_); }
   [[nodiscard]] Duration Age() const { return context_.shared.runtime.Now() - began_; }
   [[nodiscard]] Duration gave_way_for() const { return gave_way_for_; }
-  // Whether it went ahead of a blocked client, which can't be served while writers are held off.
+  // Whether it must start again for a blocked client. None can be served while writers are held
+  // off.
   [[nodiscard]] bool barged() const { return barged_; }
   // Whether a blocked client has been woken since it gave way everywhere. Then it must start again.
   [[nodiscard]] bool MustGiveWayAgain();
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
+  [[nodiscard]] bool has_news() const { return writes_.size() > no_news_bytes_; }
   // Call it as it is logged. Unless it is dated, each time to live that it has set then starts.
   void TakeEffect();
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
@@ -171,9 +179,10 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
-  std::size_t CountAwaitedPuts();
   [[nodiscard]] Uptime GivingWaySince();
-  Task<> AwaitWay(std::uint64_t hash, Removal removal);
+  [[nodiscard]] bool MustGiveWay(Sleepers::Obstacle obstacle, Duration most);
+  // With `afresh`, the transaction starts again if it has had to wait.
+  Task<> AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh);
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -228,10 +237,13 @@ class Attempt final : public Transaction, public internal::Linked {
   Duration gave_way_for_{};
   bool barged_ = false;
   bool got_expired_ = false;
-  std::optional<Removal> sweep_;  // Covers all for which it has given way everywhere.
+  Traces traces_;
+  std::optional<KeyUse> sweep_;  // Covers all writes for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
-  std::size_t counted_bytes_ = 0;             // Of its writes.
-  std::size_t awaited_puts_ = 0;              // Among those, even if they were undone.
+  std::optional<Lines::Place> looking_at_;  // If it is a blocked client's try.
+  std::size_t counted_bytes_ = 0;           // Of its writes.
+  std::set<KeyHash> made_ready_;            // By those, even if they were undone.
+  std::size_t no_news_bytes_ = 0;
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
   std::uint64_t lapses_ = memtables_.lapses();

@@ -48,23 +48,23 @@ Result<Census::Ticket> Census::Parse(std::string_view text) const {
 
 std::string Census::TextOf(Ticket ticket) { return std::string(kTicketMark) + Encode(ticket); }
 
-std::optional<Census::Total> Census::Find(FamilyIndex family, Ticket ticket) const {
-  const auto found = finished_.find(family);
+std::optional<Census::Total> Census::Find(const Families& families, Ticket ticket) const {
+  const auto found = finished_.find(families);
   if (found == finished_.end() || found->second.number < ticket.view) return std::nullopt;
   return found->second.total;
 }
 
-Task<Result<std::optional<Census::Total>>> Census::Advance(FamilyIndex family, Ticket ticket,
+Task<Result<std::optional<Census::Total>>> Census::Advance(Families families, Ticket ticket,
                                                            Meter& meter) {
   const Semaphore::Permit turn = co_await counting_.Acquire();
-  if (const std::optional<Total> total = Find(family, ticket)) co_return total;
+  if (const std::optional<Total> total = Find(families, ticket)) co_return total;
   if (drops_ >= kMostDrops) {
     drops_ = 0;
     co_return Fail(ErrorKind::kUnavailable, "its files are purged faster than they can be counted");
   }
   asked_ = context_.shared.runtime.Now();
-  if (!pinned_) NEAP_CO_TRY(co_await Pin(family, meter));
-  const FamilyIndex counted = pinned_->family;
+  if (!pinned_) NEAP_CO_TRY(co_await Pin(families, meter));
+  const Families counted = pinned_->families;
   // A request for each of many small slices would take so long that a purge might always come
   // between.
   for (std::size_t visits = 0; pinned_ && visits < kPageVisits && !meter.starved();) {
@@ -73,17 +73,17 @@ Task<Result<std::optional<Census::Total>>> Census::Advance(FamilyIndex family, T
     if (visited || meter.starved()) continue;
     pinned_.reset();
     // The damage in one family is no reason not to count another.
-    if (counted == family) co_return Failure(visited.error());
+    if (counted == families) co_return Failure(visited.error());
   }
-  co_return Find(family, ticket);
+  co_return Find(families, ticket);
 }
 
-Task<Result<>> Census::Pin(FamilyIndex family, Meter& meter) {
+Task<Result<>> Census::Pin(const Families& families, Meter& meter) {
   Journal& journal = context_.journal;
-  Pinned view{.family = family};
+  Pinned view{.families = families};
   for (;;) {
     // It opens the files, so that the second listing need not wait.
-    NEAP_CO_TRY(co_await ListParts(family));
+    NEAP_CO_TRY(co_await ListParts(families));
     // A key that has expired by now may be alive for one that holds writers off.
     Semaphore::Permit turn;
     if (context_.exclusive_since) turn = co_await writers_.Acquire();
@@ -94,7 +94,7 @@ Task<Result<>> Census::Pin(FamilyIndex family, Meter& meter) {
     }
     const auto place = [&] { return std::pair(journal.last().index, context_.manifest.edits); };
     const auto before = place();
-    NEAP_CO_LET(view.parts, co_await ListParts(family));
+    NEAP_CO_LET(view.parts, co_await ListParts(families));
     if (place() == before && active == memtables_.active() && !memtables_.behind() &&
         !context_.exclusive_since) {
       break;
@@ -103,47 +103,52 @@ Task<Result<>> Census::Pin(FamilyIndex family, Meter& meter) {
   }
   view.number = next_number_++;
   view.frozen = memtables_.frozen();
-  view.newest_unflushed =
-      std::max(NewestIndex(view.active, family), NewestIndex(view.frozen, family));
-  view.total = {.time = journal.KeyNow(), .lag = journal.Lag(), .index = journal.last().index};
+  view.total = {.keys = std::vector<std::uint64_t>(families.size()),
+                .time = journal.KeyNow(),
+                .lag = journal.Lag(),
+                .index = journal.last().index};
   // A write that is under way must not go on to renew a key that this will find expired.
   if (accesses_.has_writers()) journal.Append({});
-  if (accesses_.wanted()) accesses_.NoteFamily(family);
+  for (const FamilyIndex family : families) {
+    if (accesses_.wanted()) accesses_.NoteFamily(family);
+  }
   pinned_ = std::move(view);
   patrol_.Set(kPatrolPause, [this] { Patrol(); });
   co_return {};
 }
 
-Task<Result<std::vector<Census::Part>>> Census::ListParts(FamilyIndex family) {
+Task<Result<std::vector<Census::Part>>> Census::ListParts(const Families& families) {
   std::vector<Part> parts;
-  for (std::optional<std::string> start = ""; start;) {
-    NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *start));
-    Part& part = parts.emplace_back(KeyRange{*start, place.bounds.end});
-    if (place.slice) {
-      part.runs = tree_.Layers(*place.slice);
-      part.purged_through = place.slice->state.purged_through;
+  for (std::size_t of = 0; of < families.size(); ++of) {
+    for (std::optional<std::string> start = ""; start;) {
+      NEAP_CO_LET(const Place place, co_await tree_.Locate(families[of], *start));
+      Part& part = parts.emplace_back(of, KeyRange{*start, place.bounds.end});
+      if (place.slice) {
+        part.runs = tree_.Layers(*place.slice);
+        part.purged_through = place.slice->state.purged_through;
+      }
+      start = place.bounds.end;
     }
-    start = place.bounds.end;
   }
   // Those that will be rewritten soonest are counted first.
   std::ranges::sort(parts, [](const Part& left, const Part& right) {
-    return std::tie(left.purged_through, left.keys.start) >
-           std::tie(right.purged_through, right.keys.start);
+    return std::tie(left.purged_through, left.of, left.keys.start) >
+           std::tie(right.purged_through, right.of, right.keys.start);
   });
   co_return parts;
 }
 
 Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   // The view may be dropped during any wait, and no other is taken meanwhile.
-  const FamilyIndex family = pinned_->family;
+  const std::size_t of = pinned_->parts.back().of;
+  const FamilyIndex family = pinned_->families[of];
   const std::shared_ptr<Memtable> active = pinned_->active;
   const std::shared_ptr<Memtable> frozen = pinned_->frozen;
   for (const auto& memtable : {active, frozen}) {
     if (memtable) co_await memtable->Order(family, [&meter] { return Breathe(meter); });
   }
   if (!pinned_) co_return 0;
-  if (std::max(NewestIndex(active, family), NewestIndex(frozen, family)) >
-      pinned_->newest_unflushed) {
+  if (std::max(NewestIndex(active, family), NewestIndex(frozen, family)) > pinned_->total.index) {
     Rare<"engine: a count started again on a copy of the memtable">();
     must_copy_ = true;
     pinned_.reset();
@@ -161,11 +166,11 @@ Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   };
   std::optional<std::string> next = view.Beyond();
   if (const table::Counts* counts = view.WholeRun(); counts && alive(counts->first_expiry)) {
-    total.keys += counts->entries - counts->tombstones;
+    total.keys[of] += counts->entries - counts->tombstones;
   } else {
     const auto visit = [&](const table::Entry& entry) {
       if (alive(entry.expiry)) {
-        ++total.keys;
+        ++total.keys[of];
       } else {
         last_expired = std::max(last_expired, entry.expiry);
       }
@@ -194,7 +199,7 @@ void Census::Finish() {
   // A later primary, whose clock may be behind, must not find those keys alive again.
   if (pinned_->last_expired > ToExpiry(journal.logged_key_time())) journal.Append({});
   if (pinned_->last_expired) total.index = journal.last().index;
-  finished_[pinned_->family] = {pinned_->number, total};
+  finished_[pinned_->families] = {pinned_->number, total};
   pinned_.reset();
   patrol_.Clear();
   must_copy_ = false;

@@ -1,6 +1,6 @@
-// engine/census.h: counts a family's keys as they were at one moment, over many requests.
+// engine/census.h: counts some families' keys as they were at one moment, over many requests.
 //
-// It pins the family's runs and memtables, and each request counts one more page of them, at its
+// It pins their runs and memtables, and each request counts one more page of them, at its
 // tenant's expense. Writers do not wait. Nor does a purge: the view is dropped, and the count
 // starts again, when a file that only the view keeps is due to leave the disk. All who ask share
 // one view at a time. See journal/bugs/12.2-a-count-of-many-moments.md.
@@ -25,8 +25,9 @@ namespace neap::engine {
 
 class Census {
  public:
+  using Families = std::vector<FamilyIndex>;
   struct Total {
-    std::uint64_t keys = 0;
+    std::vector<std::uint64_t> keys;  // Of each family.
     Instant time{};
     Duration lag{};
     LogIndex index = 0;                      // It may be told once this entry has committed.
@@ -52,24 +53,25 @@ class Census {
   [[nodiscard]] Result<Ticket> Parse(std::string_view text) const;
   [[nodiscard]] static std::string TextOf(Ticket ticket);
   // Does a bounded amount of work. Absent if it must be called again.
-  Task<Result<std::optional<Total>>> Advance(FamilyIndex family, Ticket ticket, Meter& meter);
+  Task<Result<std::optional<Total>>> Advance(Families families, Ticket ticket, Meter& meter);
   // Call it after each change to the tree or the settings.
   void YieldToPurge();
 
  private:
   // What is left to count of one slice.
   struct Part {
+    std::size_t of = 0;  // Which of the families it is in.
     KeyRange keys;
     Runs runs;
     Instant purged_through{};
   };
   struct Pinned {
-    FamilyIndex family = 0;
+    Families families;
     std::uint64_t number = 0;
+    // If these two gain a later write to those families, they no longer serve.
     std::shared_ptr<Memtable> active;
     std::shared_ptr<Memtable> frozen;
-    LogIndex newest_unflushed = 0;  // If those two gain a later write, they no longer serve.
-    std::vector<Part> parts;        // The next is last.
+    std::vector<Part> parts;  // The next is last.
     Total total;
     std::optional<Expiry> last_expired;
   };
@@ -78,9 +80,9 @@ class Census {
     Total total;
   };
 
-  [[nodiscard]] std::optional<Total> Find(FamilyIndex family, Ticket ticket) const;
-  Task<Result<>> Pin(FamilyIndex family, Meter& meter);
-  Task<Result<std::vector<Part>>> ListParts(FamilyIndex family);
+  [[nodiscard]] std::optional<Total> Find(const Families& families, Ticket ticket) const;
+  Task<Result<>> Pin(const Families& families, Meter& meter);
+  Task<Result<std::vector<Part>>> ListParts(const Families& families);
   // Of one slice. Returns how many entries it has visited.
   Task<Result<std::size_t>> CountPage(Meter& meter);
   void Finish();
@@ -99,7 +101,7 @@ class Census {
   bool must_copy_ = false;  // The active memtable changed under the last view.
   int drops_ = 0;           // For a purge, since a count last ended.
   Uptime asked_{};
-  std::map<FamilyIndex, Finished> finished_;  // The latest of each.
+  std::map<Families, Finished> finished_;  // The latest of each.
   io::Timer patrol_;
 };
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "engine/context.h"
+#include "engine/lines.h"
 #include "engine/memtable.h"
 #include "engine/transaction.h"
 #include "engine/tree.h"
@@ -20,9 +21,14 @@ class Glance final : public Transaction {
   using Clock = absl::FunctionRef<std::optional<Instant>()>;
 
   // It keeps the references, and `clock`.
-  Glance(const Context& context, const Memtables& memtables, const Tree& tree, GlanceDepth depth,
-         Clock clock)
-      : context_(context), memtables_(memtables), tree_(tree), depth_(depth), clock_(clock) {}
+  Glance(const Context& context, const Memtables& memtables, const Tree& tree, const Lines& lines,
+         GlanceDepth depth, Clock clock)
+      : context_(context),
+        memtables_(memtables),
+        tree_(tree),
+        lines_(lines),
+        depth_(depth),
+        clock_(clock) {}
 
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] Meter& meter() const override { return allowance_; }
@@ -40,11 +46,19 @@ class Glance final : public Transaction {
   }
   Task<Result<Listing>> List(FamilyIndex, Query) override { co_return GiveUp(); }
   Task<Result<Tally>> Count(FamilyIndex, std::string) override { co_return GiveUp(); }
+  Task<Result<Tallies>> CountFamilies(std::vector<FamilyIndex>, std::string) override {
+    co_return GiveUp();
+  }
   Mark Watch(FamilyIndex, std::string_view) override { return GiveUp(), Mark{}; }
   std::optional<bool> WrittenSince(FamilyIndex, std::string_view, Mark) override {
     return GiveUp(), std::nullopt;
   }
   Task<> AwaitPut(const Vigil&) override { co_return void(GiveUp()); }
+  [[nodiscard]] bool has_ready_keys() const override { return lines_.has_ready_keys(); }
+  [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
+    return lines_.Awaited(HashOf(family, key));
+  }
+  Task<> GiveWay(FamilyIndex, std::string_view, KeyUse) override { co_return void(GiveUp()); }
   std::uint64_t Draw() override { return GiveUp(), 0; }
   void Put(FamilyIndex, const table::Entry&) override { GiveUp(); }
   void Delete(FamilyIndex, std::string_view) override { GiveUp(); }
@@ -82,6 +96,7 @@ class Glance final : public Transaction {
   const Context& context_;
   const Memtables& memtables_;
   const Tree& tree_;
+  const Lines& lines_;
   GlanceDepth depth_;
   Clock clock_;
   mutable std::optional<Instant> now_;  // Most reads never ask.

@@ -1,47 +1,45 @@
 #include "engine/sleepers.h"
 
-#include <algorithm>
-#include <ranges>
-#include <vector>
+#include <absl/cleanup/cleanup.h>
 
-#include "base/checksum.h"
+#include <algorithm>
+#include <utility>
 
 namespace neap::engine {
 namespace {
 
-// The first in line may have gone, or may take from another key. Then the second has this long to
-// wait. Whoever takes something and leaves more puts the key again, and so wakes the next.
+// The first in line may have gone, or may take from another key. So after this long the second is
+// woken too. Whoever takes something and leaves more puts the key again, and so wakes the next.
 constexpr Duration kStandby = 10ms;
 
-// A key's hash begins with its family, for which 16 bits are plenty.
-constexpr int kFamilyShift = 48;
+// What was of no use to one taker is seldom of use to the next, so this many then look at once.
+constexpr std::size_t kTakersAtOnce = 16;
 
-std::uint64_t Hash(FamilyIndex family, std::string_view key) {
-  return (std::uint64_t{family} << kFamilyShift) | (Checksum(key, family) >> (64 - kFamilyShift));
-}
+Lines::Place VigilOf(Instant since) { return {.since = since}; }
 
-// Those at one key.
-auto At(auto& places, std::uint64_t hash) {
-  return std::ranges::subrange(places.lower_bound({hash, Instant::min()}),
-                               places.upper_bound({hash, Instant::max()}));
+// Those from `first` to `last`.
+void Wake(auto& places, Lines::Place first, Lines::Place last) {
+  for (auto at = places.lower_bound(first); at != places.end() && at->first <= last;
+       at = places.lower_bound(first)) {
+    at->second->Wake();
+  }
 }
+void Wake(auto& places, Lines::Place place) { Wake(places, place, place); }
+void WakeAll(auto& places, KeyHash key) { Wake(places, {key, Instant::min()}, {key}); }
 
 }  // namespace
 
 struct Sleepers::Sleeper {
-  Sleeper(Sleepers& all, Places& line) : sleepers(all), places(line), timer(all.runtime_) {}
+  Sleeper(io::Runtime& runtime, Places& all) : places(all), timer(runtime) {}
   Sleeper(const Sleeper&) = delete;
   Sleeper& operator=(const Sleeper&) = delete;
   ~Sleeper() { Leave(); }
 
+  void Take(Lines::Place place) { taken.push_back(places.emplace(place, this)); }
   void Leave() {
     for (const auto place : std::exchange(taken, {})) places.erase(place);
   }
   void Wake() {
-    if (returns) {
-      const Precedence unhurried{sleepers.runtime_.Now(), &places == &sleepers.takers_};
-      for (const auto place : taken) sleepers.Expect(place->first, unhurried);
-    }
     Leave();
     woken.NotifyAll();
   }
@@ -49,210 +47,161 @@ struct Sleepers::Sleeper {
     timer.Set(delay, [this] { Wake(); });
   }
 
-  Sleepers& sleepers;
   Places& places;
   std::vector<Places::iterator> taken;
   bool standing_by = false;
-  bool returns = false;  // Its host will send a try that says whose it is.
   Signal woken;
   io::Timer timer;
 };
 
-Sleepers::Visit::Visit(FamilyIndex family, std::span<const std::string_view> keys,
-                       const TryOutcome& ending)
-    : outcome(ending) {
-  for (const std::string_view key : keys) hashes.push_back(Hash(family, key));
+Task<> Sleepers::Await(const Vigil& vigil) {
+  const Instant since = vigil.since;
+  const Lines::Client* const client = lines_.Find(since);
+  if (client == nullptr || client->keys != HashesOf(vigil.family, vigil.keys)) co_return;
+  // A put may leave a large stream's head as it was, so only its place tells what it has missed.
+  if (lines_.ReadyFor(since, client->keys).empty()) {
+    Wake(vigils_, VigilOf(since));  // Its host has given that one up.
+    awake_.erase(since);
+    Sleeper sleeper(runtime_, vigils_);
+    const absl::Cleanup if_cancelled = [&] {
+      if (!sleeper.taken.empty()) {
+        OnVisit({since});
+      } else {
+        ExpectBack(since);
+      }
+    };
+    sleeper.Take(VigilOf(since));
+    sleeper.WakeIn(vigil.most);
+    co_await sleeper.woken.Wait();
+  }
+  ExpectBack(since);
 }
 
-Task<> Sleepers::Await(const Vigil& vigil, bool precedes) {
-  Places& readers = precedes ? readers_ : listeners_;
-  Sleeper sleeper(*this, vigil.takes ? takers_ : readers);
-  sleeper.returns = precedes;
-  // A put may leave a large stream's head as it was, so only its place tells what it has missed.
-  const auto current = [&](const std::string& key) {
-    const auto own = woken_.find({Hash(vigil.family, key), vigil.since});
-    return own != woken_.end() && own->second.puts == 0;
-  };
-  if (sleeper.returns && !std::ranges::all_of(vigil.keys, current)) co_return;
-  for (const std::string& key : vigil.keys) {
-    const Place place(Hash(vigil.family, key), vigil.since);
-    woken_.erase(place);
-    sleeper.taken.push_back(sleeper.places.emplace(place, &sleeper));
-  }
+Task<> Sleepers::Listen(const Vigil& vigil) {
+  Sleeper sleeper(runtime_, listeners_);
+  for (const KeyHash key : HashesOf(vigil.family, vigil.keys)) sleeper.Take({key});
   sleeper.WakeIn(vigil.most);
   co_await sleeper.woken.Wait();
 }
 
-void Sleepers::OnWrites(const Bytes& logged) {
-  for (std::string_view writes = logged.view();
-       (has_waiters() || !listeners_.empty() || !unseen_.empty()) && !writes.empty();) {
-    const std::string_view from = writes;
-    const Write write = TakeWrite(writes);
-    const std::uint64_t hash = Hash(write.family, write.entry.key);
-    ForgetUnseen(write, hash);
-    for (auto& [place, precedence] : At(woken_, hash)) {
-      if (!write.entry.tombstone) {
-        if (precedence.puts++ == 0) precedence.woken = runtime_.Now();
-      } else if (precedence.takes) {
-        precedence.puts = 0;
-      }
-    }
-    if (write.entry.tombstone) {
-      // A group has gone with its stream, and its consumers are told.
-      while (const auto readers = At(readers_, hash)) readers.front().second->Wake();
-      continue;
-    }
-    while (const auto listeners = At(listeners_, hash)) listeners.front().second->Wake();
-    while (const auto readers = At(readers_, hash)) WakeAhead(readers.begin(), false);
-    WakeNextTaker(hash);
-    if (write.entry.expiry && At(woken_, hash)) {
-      unseen_[hash] = logged.Share(from.substr(0, from.size() - writes.size()));
-    }
+Task<> Sleepers::GiveWay(Obstacle obstacle, Uptime until) {
+  Sleeper sleeper(runtime_, giving_way_);
+  while (runtime_.Now() < until) {
+    const std::optional<Lines::Place> place = obstacle();
+    if (!place) break;
+    sleeper.Take(*place);
+    if (!sleeper.timer.pending()) sleeper.WakeIn(until - runtime_.Now());
+    co_await sleeper.woken.Wait();
   }
 }
 
-void Sleepers::ForgetUnseen(const Write& write, std::uint64_t hash) {
-  unseen_.erase(hash);
-  if (!write.deletes_range) return;
-  const std::uint64_t family = write.family;
-  for (auto at = unseen_.lower_bound(family << kFamilyShift);
-       at != unseen_.end() && at->first >> kFamilyShift == family;) {
-    const std::string_view key = EntryOf(at->second.view()).key;
-    const bool covered = key >= write.entry.key && (!write.end || key < *write.end);
-    at = covered ? unseen_.erase(at) : std::next(at);
+void Sleepers::BeginEntry(const std::optional<Visit>& visit, bool news) {
+  news_ = news;
+  lines_.BeginEntry(visit ? std::optional(visit->since) : std::nullopt, runtime_.Now());
+}
+
+void Sleepers::OnWrites(const Bytes& logged) {
+  if (lines_.empty() && listeners_.empty()) return;
+  std::set<KeyHash> awaited;
+  for (std::string_view writes = logged.view(); !writes.empty();) {
+    const std::string_view from = writes;
+    const Write write = TakeWrite(writes);
+    const KeyHash key = HashOf(write.family, write.entry.key);
+    if (!write.entry.tombstone) WakeAll(listeners_, key);
+    ForgetUnseen(write, key);
+    if (!lines_.Awaited(key)) continue;
+    awaited.insert(key);
+    if (news_) lines_.OnWrite(write, key);
+    if (write.entry.expiry) {
+      unseen_[key] = logged.Share(from.substr(0, from.size() - writes.size()));
+    }
   }
+  for (const KeyHash key : awaited) {
+    lines_.EndWrites(key);
+    for (const Role role : {Role::kConsumer, Role::kReader}) {
+      for (const Instant since : lines_.YetToLook(key, role, SIZE_MAX)) {
+        Wake(vigils_, VigilOf(since));
+      }
+    }
+    Review(key, 1);
+  }
+}
+
+void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {
+  unseen_.erase(key);
+  if (!write.deletes_range) return;
+  std::erase_if(unseen_, [&write](const auto& each) {
+    const std::string_view name = EntryOf(each.second.view()).key;
+    return FamilyOf(each.first) == write.family && name >= write.entry.key &&
+           (!write.end || name < *write.end);
+  });
 }
 
 std::optional<Value> Sleepers::Unseen(FamilyIndex family, std::string_view key) const {
-  const auto found = unseen_.find(Hash(family, key));
+  const auto found = unseen_.find(HashOf(family, key));
   if (found == unseen_.end()) return std::nullopt;
   const table::Entry entry = EntryOf(found->second.view());
   if (entry.key != key) return std::nullopt;
   return Value{found->second.Share(entry.value), entry.expiry, entry.typed};
 }
 
-void Sleepers::WakeNextTaker(std::uint64_t hash) {
-  if (const auto takers = At(takers_, hash)) WakeAhead(takers.begin(), true);
-  const auto others = At(takers_, hash);
-  Sleeper* const next = others ? others.front().second : nullptr;
-  if (next != nullptr && !std::exchange(next->standing_by, true)) next->WakeIn(kStandby);
+void Sleepers::OnVisit(const Visit& visit) {
+  std::vector<KeyHash> ready;
+  if (const Lines::Client* const client = lines_.Find(visit.since)) {
+    for (const std::size_t index : lines_.ReadyFor(visit.since, client->keys)) {
+      ready.push_back(client->keys[index]);
+    }
+  }
+  lines_.Leave(visit.since);
+  awake_.erase(visit.since);
+  // A forwarded vigil goes on though its client has hung up.
+  Wake(vigils_, VigilOf(visit.since));
+  if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on);
+  ExpectBack(visit.since);
+  for (const KeyHash key : ready) Review(key, visit.waits_on ? kTakersAtOnce : 1);
 }
 
-void Sleepers::Expect(Place place, Precedence precedence) {
-  woken_.insert_or_assign(place, precedence);
+void Sleepers::OnLooked(Lines::Place place) {
+  lines_.OnLooked(place);
+  Review(place.key, kTakersAtOnce);
+}
+
+void Sleepers::Review(KeyHash key, std::size_t takers) {
+  bool may_change = false;
+  for (const Role role : {Role::kTaker, Role::kConsumer}) {
+    for (const Instant first : lines_.YetToLook(key, role, 1)) {
+      Wake(giving_way_, {key, first});
+      may_change = true;
+    }
+  }
+  if (!may_change) WakeAll(giving_way_, key);
+  if (!lines_.IsReady(key)) unseen_.erase(key);
+
+  const std::vector<Instant> next = lines_.YetToLook(key, Role::kTaker, takers + 1);
+  for (std::size_t i = 0; i < next.size(); ++i) {
+    const auto vigil = vigils_.find(VigilOf(next[i]));
+    if (vigil == vigils_.end()) continue;
+    if (i < takers) {
+      vigil->second->Wake();
+    } else if (!std::exchange(vigil->second->standing_by, true)) {
+      vigil->second->WakeIn(kStandby);
+    }
+  }
+}
+
+void Sleepers::ExpectBack(Instant since) {
+  if (lines_.Find(since) == nullptr || vigils_.contains(VigilOf(since))) return;
+  awake_[since] = runtime_.Now();
   if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
 }
 
-void Sleepers::WakeAhead(Places::iterator place, bool takes) {
-  const auto [at, sleeper] = *place;
-  sleeper->Wake();
-  Expect(at, {runtime_.Now(), takes, 1});
-}
-
-void Sleepers::OnVisit(const Visit& visit) {
-  const auto& [since, waits_on, takes] = visit.outcome;
-  for (const std::uint64_t hash : visit.hashes) {
-    if (!since) {
-      if (const auto any = At(woken_, hash)) woken_.erase(any.begin());
-    } else if (waits_on) {
-      Expect({hash, *since}, {runtime_.Now(), takes});
-    } else {
-      GiveUp({hash, *since});
-    }
-  }
-  precedence_ended_.NotifyAll();
-}
-
-void Sleepers::GiveUp(Place place) {
-  // A forwarded vigil goes on though its client has hung up.
-  for (Places* line : {&takers_, &readers_}) {
-    for (auto own = line->find(place); own != line->end(); own = line->find(place)) {
-      own->second->returns = false;
-      own->second->Wake();
-    }
-  }
-  PassOn(place);
-}
-
-void Sleepers::PassOn(Place place) {
-  const auto own = woken_.extract(place);
-  if (!own || !own.mapped().takes || own.mapped().puts == 0) return;
-  // It took from another key, or has gone, and so what woke it is for the next in line.
-  const auto hurries = [](const auto& each) { return each.second.takes && each.second.puts > 0; };
-  if (std::ranges::none_of(At(woken_, place.first), hurries)) WakeNextTaker(place.first);
-}
-
-std::size_t Sleepers::UnseenPuts(FamilyIndex family, std::string_view key) const {
-  std::size_t most = 0;
-  for (const auto& each : At(woken_, Hash(family, key))) most = std::max(most, each.second.puts);
-  return most;
-}
-
-bool Sleepers::Awaited(FamilyIndex family, std::string_view key) const {
-  const std::uint64_t hash = Hash(family, key);
-  return At(woken_, hash) || At(takers_, hash) || At(readers_, hash);
-}
-
-// Takers wake each other in turn, for one push. Readers are woken all at once, and at a busy stream
-// some always have been. So a later one counts only if the command could remove what woke it.
-bool Sleepers::Precedes(std::uint64_t hash, Removal removal, Uptime since) const {
-  if (runtime_.Now() >= since + kPrecedence) return false;
-  return std::ranges::any_of(At(woken_, hash), [&](const auto& each) {
-    const auto& [woken, takes, puts] = each.second;
-    return puts > removal.spared_puts && (takes || removal.later_puts || woken <= since);
-  });
-}
-
-std::optional<std::uint64_t> Sleepers::Ahead(FamilyIndex family, std::string_view key,
-                                             Removal removal, Uptime since) const {
-  const std::uint64_t hash = Hash(family, key);
-  return Precedes(hash, removal, since) ? std::optional(hash) : std::nullopt;
-}
-
-std::optional<std::uint64_t> Sleepers::NextAhead(std::optional<std::uint64_t> after,
-                                                 Removal removal, Uptime since) const {
-  for (;;) {
-    const auto next = after ? woken_.upper_bound({*after, Instant::max()}) : woken_.begin();
-    if (next == woken_.end()) return std::nullopt;
-    after = next->first.first;
-    if (removal.only_family && *removal.only_family != *after >> kFamilyShift) continue;
-    if (Precedes(*after, removal, since)) return after;
-  }
-}
-
-Task<> Sleepers::GiveWay(std::uint64_t hash, Removal removal, Uptime since) {
-  while (Precedes(hash, removal, since)) {
-    co_await io::WaitAtMost(runtime_, since + kPrecedence - runtime_.Now(), precedence_ended_);
-  }
-}
-
-// Another put ends it, since the try must then be run again anyway.
-Task<> Sleepers::StandBy(FamilyIndex family, std::string_view key, Instant since) {
-  const Place place(Hash(family, key), since);
-  const Uptime until = runtime_.Now() + kStandby;
-  for (std::optional<std::size_t> puts; runtime_.Now() < until;) {
-    const auto own = woken_.find(place);
-    if (own == woken_.end() || own->second.puts != puts.value_or(own->second.puts)) break;
-    puts = own->second.puts;
-    const auto hurries = [](const auto& each) { return each.second.puts > 0; };
-    if (std::none_of(At(woken_, place.first).begin(), own, hurries)) break;
-    co_await io::WaitAtMost(runtime_, until - runtime_.Now(), precedence_ended_);
-  }
-}
-
 void Sleepers::Sweep() {
-  const Uptime now = runtime_.Now();
-  std::vector<Place> lapsed;
-  for (const auto& [place, precedence] : woken_) {
-    if (now - precedence.woken >= kPrecedence) lapsed.push_back(place);
+  std::vector<Instant> lapsed;
+  for (const auto& [since, woken] : awake_) {
+    if (runtime_.Now() - woken >= kPrecedence) lapsed.push_back(since);
   }
-  for (const Place& place : lapsed) PassOn(place);
-  std::erase_if(unseen_, [this](const auto& each) {
-    return std::ranges::none_of(At(woken_, each.first),
-                                [](const auto& place) { return place.second.puts > 0; });
-  });
-  precedence_ended_.NotifyAll();
-  if (!woken_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
+  for (const Instant since : lapsed) OnVisit({since});
+  if (!awake_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
 }
 
 }  // namespace neap::engine

@@ -1,35 +1,37 @@
-// engine/sleepers.h: the clients that are waiting for a key to be put.
+// engine/sleepers.h: wakes blocked clients, and holds others back until those have been served.
 //
-// From its first try until its answer, a client has a place at each of its keys: in line while a
-// vigil lasts, and among the woken otherwise. A place is given up only by a try that has taken
-// effect, or by the client's host as the wait ends in any other way. One whose host falls silent
-// lapses.
+// From its first try until its answer, a client has a place at each of its keys: see
+// engine/lines.h. A place is given up only by a try that has taken effect, or by the client's host
+// as the wait ends in any other way. One whose host falls silent lapses.
 #pragma once
 
-#include <cstdint>
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <string_view>
-#include <utility>
 #include <vector>
 
-#include "engine/transaction.h"
-#include "engine/writes.h"
+#include "engine/lines.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
 
 // For a commit and a round trip to a client's host. All of it passes only if that host has gone.
 inline constexpr Duration kPrecedence = 500ms;
+// A read takes nothing from a blocked client, so it gives up sooner.
+inline constexpr Duration kPrecedenceOverReads = 200ms;
+// Any of a group's consumers may be given an entry, so one waits only this long for the others.
+inline constexpr Duration kConsumersPrecedence = 40ms;
 
 class Sleepers {
  public:
-  // What a blocked client's try does to its places.
+  // How a blocked client's try has ended.
   struct Visit {
-    Visit(FamilyIndex family, std::span<const std::string_view> keys, const TryOutcome& ending);
-
-    std::vector<std::uint64_t> hashes;
-    TryOutcome outcome;
+    Instant since;
+    std::optional<Lines::Client> waits_on;
   };
+  // Where a transaction must wait now, if anywhere.
+  using Obstacle = absl::FunctionRef<std::optional<Lines::Place>()>;
 
   explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime) {}
 
@@ -38,60 +40,44 @@ class Sleepers {
     if (last_wait_ > now + 1s) last_wait_ = {};  // The clock has been set back.
     return last_wait_ = std::max(now, last_wait_ + 1us);
   }
-  // One that `precedes` has precedence once it is woken.
-  Task<> Await(const Vigil& vigil, bool precedes);
-  // Call with each entry of writes as it is logged.
-  void OnWrites(const Bytes& logged);
-  // Call once the try has taken effect, and after OnWrites.
-  void OnVisit(const Visit& visit);
+  // For a blocked client. It returns at once unless that has a place, and has seen every put.
+  Task<> Await(const Vigil& vigil);
+  // For one that takes no turn.
+  Task<> Listen(const Vigil& vigil);
+  // Waits until there is no obstacle, or until that time.
+  Task<> GiveWay(Obstacle obstacle, Uptime until);
 
-  // See Transaction. One that has been giving way since then waits no longer than kPrecedence.
-  [[nodiscard]] bool has_waiters() const {
-    return !takers_.empty() || !readers_.empty() || !woken_.empty();
-  }
-  [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const;
-  [[nodiscard]] std::size_t UnseenPuts(FamilyIndex family, std::string_view key) const;
+  // Call these in this order as a transaction takes effect: the first two if it has writes, and
+  // the last if it is a try. Writes without `news` have nothing for any blocked client.
+  void BeginEntry(const std::optional<Visit>& visit, bool news);
+  void OnWrites(const Bytes& logged);
+  void OnVisit(const Visit& visit);
+  // During a try, whose reads still hold: see Lines.
+  void OnLooked(Lines::Place place);
+
+  [[nodiscard]] const Lines& lines() const { return lines_; }
   // What was last put there, if it expires and some client has yet to see it.
   [[nodiscard]] std::optional<Value> Unseen(FamilyIndex family, std::string_view key) const;
-  // These give the hash of a key at which a command must give way now: this key, or the first past
-  // `after`.
-  [[nodiscard]] std::optional<std::uint64_t> Ahead(FamilyIndex family, std::string_view key,
-                                                   Removal removal, Uptime since) const;
-  [[nodiscard]] std::optional<std::uint64_t> NextAhead(std::optional<std::uint64_t> after,
-                                                       Removal removal, Uptime since) const;
-  Task<> GiveWay(std::uint64_t hash, Removal removal, Uptime since);
-  Task<> StandBy(FamilyIndex family, std::string_view key, Instant since);
 
  private:
   struct Sleeper;
-  // By the key's hash, and then the longest waiting first.
-  using Place = std::pair<std::uint64_t, Instant>;
-  using Places = std::multimap<Place, Sleeper*>;
+  using Places = std::multimap<Lines::Place, Sleeper*>;
 
-  struct Precedence {
-    Uptime woken;
-    bool takes = false;
-    // Since it last looked. With none it is only between two vigils, and nobody waits for it.
-    std::size_t puts = 0;
-  };
-
-  void ForgetUnseen(const Write& write, std::uint64_t hash);
-  void Expect(Place place, Precedence precedence);
-  void WakeAhead(Places::iterator place, bool takes);
-  void WakeNextTaker(std::uint64_t hash);
-  void GiveUp(Place place);
-  void PassOn(Place place);
-  [[nodiscard]] bool Precedes(std::uint64_t hash, Removal removal, Uptime since) const;
+  void ForgetUnseen(const Write& write, KeyHash key);
+  // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
+  void Review(KeyHash key, std::size_t takers);
+  void ExpectBack(Instant since);
   void Sweep();
 
   io::Runtime& runtime_;
-  Places takers_;
-  Places readers_;
-  Places listeners_;  // Readers that get no precedence.
-  std::map<Place, Precedence> woken_;
-  std::map<std::uint64_t, Bytes> unseen_;  // Encoded puts, by the key's hash.
+  Lines lines_;
+  Places vigils_;  // Each is at no key, since it is for all of its client's.
+  Places listeners_;
+  Places giving_way_;
+  std::map<Instant, Uptime> awake_;  // The clients that keep no vigil, and since when.
+  std::map<KeyHash, Bytes> unseen_;  // Encoded puts.
+  bool news_ = true;
   Instant last_wait_{};
-  Signal precedence_ended_;
   io::Timer sweep_;
 };
 

@@ -60,6 +60,12 @@ struct Tally {
   std::optional<std::string> next;  // As in Page.
 };
 
+// The same, of several families.
+struct Tallies {
+  std::vector<std::uint64_t> keys;  // Empty while there is a `next`.
+  std::optional<std::string> next;
+};
+
 // A moment in one database's history. It means nothing to another database.
 struct Mark {
   std::uint64_t epoch = 0;
@@ -76,17 +82,16 @@ struct Vigil {
   Instant since{};
 };
 
-// How a blocked client's try has ended.
-struct TryOutcome {
-  std::optional<Instant> since;  // As in its Vigil.
-  bool waits_on = false;
-  bool takes = false;
+// What a blocked client does with what comes.
+enum class Role : std::uint8_t {
+  kTaker,     // Pops it.
+  kConsumer,  // Reads it for a stream's group, which then gives it to no other.
+  kReader,    // Changes nothing.
 };
 
-// Which of the puts that blocked clients have yet to see a command could undo.
-struct Removal {
-  std::size_t spared_puts = 0;             // It leaves this many of the latest alone.
-  bool later_puts = false;                 // Also those that come while it gives way.
+// What a command may do to the keys at which it gives way to blocked clients.
+struct KeyUse {
+  bool writes = true;
   std::optional<FamilyIndex> only_family;  // For one that gives way everywhere.
 };
 
@@ -156,6 +161,9 @@ class Transaction {
   virtual Task<Result<Tally>> CountAll(FamilyIndex family, std::string ticket) {
     return Count(family, std::move(ticket));
   }
+  // The same for several families, all at one moment.
+  virtual Task<Result<Tallies>> CountFamilies(std::vector<FamilyIndex> families,
+                                              std::string ticket) = 0;
   // A mark for asking WrittenSince about this key later, of this primary or another.
   virtual Mark Watch(FamilyIndex family, std::string_view key) = 0;
   // Whether `key` was put or deleted after `mark`, other than by a range. Absent if that is no
@@ -164,25 +172,33 @@ class Transaction {
   // For a transaction that has only read those keys, and that does nothing afterwards. It may
   // return early.
   virtual Task<> AwaitPut(const Vigil& vigil) = 0;
-  // A blocked client that a put has woken has precedence at that key, until it ends that or a
-  // moment has passed. Awaited says whether some client waits for the key or has precedence there.
+  // Blocked clients are served before later commands: see engine/lines.h.
   [[nodiscard]] virtual bool has_waiters() const { return false; }
+  [[nodiscard]] virtual bool has_ready_keys() const { return false; }
+  // Whether some client waits for the key, or would move an element there.
   [[nodiscard]] virtual bool Awaited(FamilyIndex /*family*/, std::string_view /*key*/) const {
     return false;
   }
-  // Whether it has itself put a key that is awaited.
-  [[nodiscard]] virtual bool HasPutAwaited() { return false; }
-  // At least as many as there are puts of the key, its own too, that some blocked client has not
-  // seen.
-  [[nodiscard]] virtual std::size_t UnseenPuts(FamilyIndex /*family*/, std::string_view /*key*/) {
-    return 0;
+  // Whether its own writes so far will have a blocked client served at that key, or else at any.
+  [[nodiscard]] virtual bool MakesReady(FamilyIndex /*family*/,
+                                        std::optional<std::string_view> /*key*/) {
+    return false;
   }
-  virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/, Removal /*removal*/) {
+  // That many bytes of what it has written have nothing for any blocked client.
+  virtual void NoteNoNews(std::size_t /*written_bytes*/) {}
+  // These wait until the blocked clients have been served there, or a moment has passed.
+  virtual Task<> GiveWay(FamilyIndex /*family*/, std::string_view /*key*/, KeyUse /*use*/) {
     co_return;
   }
-  virtual Task<> GiveWayEverywhere(Removal /*removal*/) { co_return; }
-  // For a reader that is about to take what woke it. Those that have waited longer get a moment to.
-  virtual Task<> StandBy(FamilyIndex /*family*/, std::string_view /*key*/, Instant /*since*/) {
+  virtual Task<> GiveWayEverywhere(KeyUse /*use*/) { co_return; }
+  // For a blocked client: the indexes of its keys that are ready, in the order that they are
+  // served.
+  [[nodiscard]] virtual std::vector<std::size_t> ReadyKeys(
+      FamilyIndex /*family*/, std::span<const std::string_view> /*keys*/, Instant /*since*/) const {
+    return {};
+  }
+  // For one that is about to look at a key. Those whose turn comes first get a moment to.
+  virtual Task<> AwaitTurn(FamilyIndex /*family*/, std::string_view /*key*/, Instant /*since*/) {
     co_return;
   }
   // For a blocked client that has just found the key absent: a collection that was put there, and
@@ -193,12 +209,19 @@ class Transaction {
                                                         Instant /*since*/) {
     co_return std::nullopt;
   }
+  // For a blocked client that has found nothing: whether a push to the key may have come and
+  // expired while it had no place there. See engine/traces.h.
+  virtual Task<Result<bool>> MayHaveMissed(FamilyIndex /*family*/, std::string_view /*key*/,
+                                           Instant /*since*/) {
+    co_return false;
+  }
   // A Vigil::since that no other client has.
   virtual Instant NewWait() { return {}; }
-  // Ends a client's precedence at these keys, if and when the transaction takes effect. One that
-  // waits on keeps its place until its next vigil.
-  virtual void EndPrecedence(FamilyIndex /*family*/, std::span<const std::string_view> /*keys*/,
-                             const TryOutcome& /*outcome*/) {}
+  // A blocked client's try ends with one of these, which counts once the transaction takes effect.
+  // One that waits on keeps its places until its next vigil.
+  virtual void WaitOn(const Vigil& /*vigil*/, Role /*role*/,
+                      std::optional<std::string_view> /*destination*/) {}
+  virtual void EndWait(Instant /*since*/) {}
 
   // It has been refused because a salvage has yet to mend the collections.
   virtual void AskForMending() {}

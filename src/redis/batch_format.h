@@ -48,6 +48,9 @@ inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that 
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
 inline constexpr std::string_view kCountStep = ":count";  // TICKET: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // NEW-CURSOR START OPTION...
+// From format 5. TEXT [TICKET]: replies with the text and a line for each family's keys. With a
+// ticket it goes on like kCountStep, and replies only at the end.
+inline constexpr std::string_view kKeyspaceStep = ":keyspace";
 inline constexpr std::string_view kTimeStep = ":time";
 inline constexpr std::string_view kAwaitStep = ":await";  // A Blocked, encoded.
 

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "base/sync.h"
+#include "engine/traces.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 
@@ -17,6 +18,11 @@ constexpr std::chrono::milliseconds kLongestTimeout = std::chrono::years(100);
 constexpr Duration kPause = 100ms;
 // For giving a place back. It would lapse by itself, so no answer is held up for long.
 constexpr Duration kFarewellLimit = 100ms;
+// Between two tries. It leaves the second time to get to the primary.
+constexpr Duration kLongestAbsence = engine::kLongestTracedLife - 10s;
+constexpr std::string_view kMayHaveMissed =
+    "TRYAGAIN the wait was interrupted, and something may have been pushed and have expired "
+    "meanwhile";
 
 // What a wait keeps for each key, beside its name: on the client's host, and on the primary.
 constexpr std::size_t kKeptForKeyBytes = 160;
@@ -61,9 +67,13 @@ Task<> Wait::Answer(Access access, Args args) {
   const Uptime began = runtime_.Now();
   std::vector<std::string> resolved;
   std::optional<Uptime> waited_from;
+  Uptime tried = began;
+  bool was_away = false;  // For so long that it must not be told that nothing came.
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session_.batch.Add(access, session_.profile.family, words);
-    Header header{.may_wait = !seen_ || runtime_.Now() < deadline_};
+    was_away = was_away || runtime_.Now() - tried > kLongestAbsence;
+    tried = runtime_.Now();
+    Header header{.may_wait = !seen_ || was_away || runtime_.Now() < deadline_};
     if (seen_) header.resumed = seen_->vigil.since;
     std::optional<Footer> footer =
         co_await RunAlone(session_, std::move(header), seen_.has_value());
@@ -71,6 +81,7 @@ Task<> Wait::Answer(Access access, Args args) {
     if (!footer->blocked) co_return seen_.reset();
 
     Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
+    if (was_away && tried >= deadline_) co_return session_.reply().Error(kMayHaveMissed);
     session_.waiting_bytes = KeptBytes(blocked, words);
     if (const Result<> held = session_.TryHold(); !held) {
       co_return session_.reply().Error(held.error().message);
@@ -92,6 +103,7 @@ Task<> Wait::Answer(Access access, Args args) {
 Task<bool> Wait::KeepVigil() {
   for (;;) {
     seen_->vigil.most = std::clamp<Duration>(deadline_ - runtime_.Now(), 1us, kLongestVigil);
+    const Uptime asked = runtime_.Now();
     const Result<> changed =
         co_await WhenEither(AwaitChange(*session_.tenant, *seen_), AwaitHangUp(session_));
     // A connection with much unread input is not told of its end.
@@ -100,6 +112,9 @@ Task<bool> Wait::KeepVigil() {
       session_.reply().Error(NotDone(present.error()));
       co_return false;
     }
+    // So old a reply may be the last from a dead connection. A try sent over that would be in
+    // doubt.
+    if (changed && runtime_.Now() - asked > kLongestAbsence) continue;
     if (changed) co_return true;
     const ErrorKind kind = changed.error().kind;
     if (!session_.quitting && (kind == ErrorKind::kUnavailable || kind == ErrorKind::kUnknown)) {
@@ -139,9 +154,17 @@ Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit) {
 }
 
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
+  for (const std::string_view key : call.resumed ? keys : Args{}) {
+    NEAP_CO_LET(const bool missed,
+                co_await call.transaction.MayHaveMissed(call.family, key, *call.resumed));
+    if (missed) co_return Refusal(kMayHaveMissed);
+  }
   if (!call.may_wait) {
     // The last try of a wait whose time is up.
     if (call.resumed) {
+      // Its host can't know how long it was away, if its clocks stood still.
+      const Duration overdue = call.transaction.NewWait() - *call.resumed - timeout;
+      if (overdue > kLongestAbsence) co_return Refusal(kMayHaveMissed);
       call.reply.Rewind(call.reply_start);
       call.reply.NullArray();
     }
@@ -176,8 +199,7 @@ Task<Result<>> AwaitChange(Call& call) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
   }
   if (vigil.most == 0s) {
-    const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
-    call.transaction.EndPrecedence(vigil.family, keys, {vigil.since});
+    call.transaction.EndWait(vigil.since);
     co_return {};
   }
   for (std::size_t i = 0; i < vigil.keys.size(); ++i) {

@@ -40,6 +40,9 @@ Task<Result<bool>> AnyChanged(const std::vector<WatchedKey>& watched,
                               engine::Transaction& transaction) {
   for (const auto& [number, key, mark, digest] : watched) {
     NEAP_CO_LET(const FamilyIndex family, transaction.Selected(number));
+    if (transaction.has_ready_keys() && transaction.Awaited(family, key)) {
+      co_await transaction.GiveWay(family, key, {.writes = false});
+    }
     const std::optional<bool> written = transaction.WrittenSince(family, key, mark);
     if (!written) Rare<"redis: EXEC aborts because a watched key's past is forgotten">();
     if (written.value_or(true)) co_return true;
@@ -109,15 +112,17 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    if (call.transaction.has_waiters() && !co_await GiveWayToBlocked(call, command->signature))
+    if (MayGiveWay(call, command->signature) &&
+        !co_await GiveWayToBlocked(call, command->signature)) {
       break;
+    }
     // A script is judged by the commands that it calls.
     if (command->signature.access == Access::kGrow) {
       call.transaction.NoteStep((command->flags & DataCommand::kNotInScript) == 0);
     }
     Result<> ran = co_await command->run(call);
-    EndPrecedence(call, command->signature);
     NEAP_CO_TRY(call.Conclude(std::move(ran)));
+    NoteForBlocked(call, command->signature);
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
     const bool out_of_room = std::exchange(call.out_of_room, false);

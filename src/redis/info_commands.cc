@@ -19,21 +19,35 @@ bool Names(Args words, std::string_view name) {
   return std::ranges::any_of(words, [name](std::string_view word) { return IsWord(word, name); });
 }
 
+// The primary may be of version 0.4, which can count only one family at a time.
+Task<> CountFamiliesInTurn(Session& session, std::string text) {
+  if (session.block) {
+    co_return session.reply().Error(
+        "ERR INFO keyspace cannot be used inside MULTI until the cluster's upgrade is finished");
+  }
+  if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh)
+    co_return session.reply().Error(NotDone(fresh.error()));
+  std::vector<std::uint64_t> counts;
+  for (FamilyIndex family = 0; family < session.tenant->families(); ++family) {
+    const auto keys = co_await CountKeys(session, family);
+    if (!keys) co_return;
+    counts.push_back(*keys);
+  }
+  session.reply().Text(text + KeyspaceLines(counts));
+}
+
 Task<> Info(Session& session, Args args) {
   const Args wanted = args.subspan(1);
   std::string text = InfoText(wanted, &session);
   // Counting takes time, so it has to be asked for.
-  if (Names(wanted, "keyspace") && !session.block) {
-    text += fmt::format("{}# Keyspace\r\n", text.empty() ? "" : "\r\n");
-    if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh)
-      co_return session.reply().Error(NotDone(fresh.error()));
-    for (FamilyIndex family = 0; family < session.tenant->families(); ++family) {
-      const auto keys = co_await CountKeys(session, family);
-      if (!keys) co_return;
-      if (*keys > 0) text += fmt::format("db{}:keys={}\r\n", family, *keys);
-    }
+  if (!Names(wanted, "keyspace")) co_return session.reply().Text(text);
+  text += fmt::format("{}# Keyspace\r\n", text.empty() ? "" : "\r\n");
+  if (session.commons.runtime.format() < Format::kV5) {
+    co_return co_await CountFamiliesInTurn(session, std::move(text));
   }
-  session.reply().Text(text);
+  const std::vector<std::string_view> step{kKeyspaceStep, text};
+  if (session.block) co_return session.batch.Add(Access::kRead, 0, step);
+  co_await CountKeys(session, 0, step);
 }
 
 // A write is on every copy that is in sync before it is answered, so there is nothing to wait for.
@@ -41,6 +55,9 @@ Task<> Wait(Session& session, Args args) {
   const Result<Duration> timeout =
       ToInteger(args[1]).and_then([args](auto) { return ToTimeout(args[2], kMilliseconds); });
   if (!timeout) co_return session.reply().Error(timeout.error().message);
+  // Only the primary knows at once that it has gone on without a backup.
+  if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh)
+    co_return session.reply().Error(NotDone(fresh.error()));
   const auto where =
       co_await session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
   where ? session.reply().Integer(where->backups.size())
@@ -129,6 +146,14 @@ void Time(Session& session, Args /*args*/) {
 }
 
 }  // namespace
+
+std::string KeyspaceLines(std::span<const std::uint64_t> keys) {
+  std::string lines;
+  for (std::size_t family = 0; family < keys.size(); ++family) {
+    if (keys[family] > 0) lines += fmt::format("db{}:keys={}\r\n", family, keys[family]);
+  }
+  return lines;
+}
 
 std::string InfoText(Args wanted, const Session* session) {
   Fields server{{"redis_version", std::string(kRedisVersion)},

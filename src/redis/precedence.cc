@@ -1,114 +1,90 @@
 #include "redis/precedence.h"
 
 #include "base/rare.h"
-#include "redis/types/streams.h"
 
 namespace neap::redis {
 namespace {
 
-constexpr std::size_t kMostKeys = 256;
-// These take nothing away from a list, a sorted set or a stream.
-constexpr auto kHarmless =
-    std::to_array<std::string_view>({"lpush", "rpush", "lpushx", "rpushx", "linsert", "zadd",
-                                     "zincrby", "xack", "xclaim", "xautoclaim"});
-// These change keys that their signatures don't show.
+// These use keys that they don't name.
 constexpr auto kSweeping =
-    std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "copy", "sort"});
-// These remove even an entry that came after they were sent.
-constexpr auto kErasing =
-    std::to_array<std::string_view>({"del", "unlink", "rename", "flushdb", "flushall"});
+    std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "keys", "randomkey", "scan",
+                                     "dbsize", kScanStep, kCountStep, kKeyspaceStep});
+// These reach past the client's own family.
+constexpr auto kCrossing =
+    std::to_array<std::string_view>({"flushall", "move", "copy", kKeyspaceStep});
+// These change a stream, but give its readers nothing new.
+constexpr auto kBringNoNews = std::to_array<std::string_view>(
+    {"xack", "xclaim", "xautoclaim", "xreadgroup", "xdel", "xtrim"});
 
-// Whether a put that someone has yet to see has expired. A push would start a new collection in its
-// place.
-Task<bool> ExpiredUnseen(Call& call, std::string_view key) {
-  if (call.transaction.UnseenPuts(call.family, key) == 0) co_return false;
-  const Result<std::optional<engine::Value>> value = co_await call.Get(key);
-  co_return value.has_value() && !value->has_value();
-}
-
-// Absent if it can take nothing that anyone has yet to see.
-Task<std::optional<engine::Removal>> RemovalOf(Call& call, const Signature& signature) {
-  const bool harmless = std::ranges::count(kHarmless, signature.name) > 0;
-  if ((harmless || signature.name == "xadd") && co_await ExpiredUnseen(call, call.key())) {
-    co_return engine::Removal{};
-  }
-  if (signature.name == "xadd" || signature.name == "xtrim") {
-    const std::size_t unseen = call.transaction.UnseenPuts(call.family, call.key());
-    if (unseen == 0) co_return std::nullopt;
-    // The command itself will tell what is wrong.
-    const Result<std::uint64_t> spared = co_await CountSpared(call, signature.name == "xadd");
-    if (!spared || *spared >= unseen) co_return std::nullopt;
-    co_return engine::Removal{.spared_puts = *spared, .later_puts = true};
-  }
-  if (signature.access < Access::kShrink || harmless) co_return std::nullopt;
-  co_return engine::Removal{.later_puts = std::ranges::count(kErasing, signature.name) > 0};
+bool IsAmong(std::span<const std::string_view> names, const Signature& signature) {
+  return std::ranges::find(names, signature.name) != names.end();
 }
 
 // Where the signature can't tell, any argument may be one.
-std::vector<std::string_view> KeysOf(const Signature& signature, Args args, std::size_t most) {
-  const auto [first, last, step] =
-      signature.keys == Keys::kNone ? KeyPositions{1, -1, 1} : signature.key_positions();
-  const std::size_t end = (last < 0 ? args.size() : 0) + last + 1;
-  std::vector<std::string_view> keys;
-  for (std::size_t i = first; i < end && keys.size() < most; i += step) {
-    if (args[i].size() <= engine::kMaxKeyBytes) keys.push_back(args[i]);
+KeyPositions PossibleKeys(const Signature& signature) {
+  const bool unknown = signature.keys == Keys::kNone || signature.name == "sort";
+  return unknown ? KeyPositions{1, -1, 1} : signature.key_positions();
+}
+
+// The clients that its batch has woken so far can be served only once that is logged.
+bool MustBeLeft(Call& call, FamilyIndex family, std::optional<std::string_view> key) {
+  if (!call.may_be_left || !call.transaction.MakesReady(family, key)) return false;
+  Rare<"redis: a pipeline is cut for a blocked client">();
+  return true;
+}
+
+Task<bool> GiveWayAtKeys(Call& call, const Signature& signature, FamilyIndex family,
+                         engine::KeyUse use) {
+  const auto [first, last, step] = PossibleKeys(signature);
+  const std::size_t end = (last < 0 ? call.args.size() : 0) + last + 1;
+  for (std::size_t i = first; i < end; i += step) {
+    const std::string_view key = call.args[i];
+    if (key.size() > engine::kMaxKeyBytes) continue;
+    call.meter.Spend(key.size());
+    if (call.meter.MustRest()) co_await call.meter.Rest();
+    if (!call.transaction.Awaited(family, key)) continue;
+    if (MustBeLeft(call, family, key)) co_return false;
+    co_await call.transaction.GiveWay(family, key, use);
   }
-  return keys;
+  co_return true;
 }
 
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  if (call.resumed) {
-    const bool moves = signature.name == "blmove" || signature.name == "brpoplpush";
-    if (moves && call.args[1] != call.args[2] && co_await ExpiredUnseen(call, call.args[2])) {
-      co_await call.transaction.GiveWay(call.family, call.args[2], {});
-    }
-    co_return true;
-  }
-  std::optional<engine::Removal> removal = co_await RemovalOf(call, signature);
-  if (!removal) co_return true;
-  engine::Transaction& transaction = call.transaction;
-  const std::vector<std::string_view> keys = KeysOf(signature, call.args, kMostKeys);
-  const bool sweeps = keys.size() == kMostKeys || std::ranges::count(kSweeping, signature.name) > 0;
-  const auto awaited = [&](std::string_view key) {
-    call.meter.Spend(key.size());
-    return transaction.Awaited(call.family, key);
-  };
+  engine::KeyUse use{.writes = signature.access > Access::kRead};
+  const bool sweeps = IsAmong(kSweeping, signature);
+  const bool crosses = IsAmong(kCrossing, signature);
   // A script need not name its keys. It gives way as it comes to them, but can't be left then.
-  if (call.may_be_left &&
-      (sweeps || signature.name.starts_with("eval") || std::ranges::any_of(keys, awaited)) &&
-      transaction.HasPutAwaited()) {
-    Rare<"redis: a pipeline is cut for a blocked client">();
+  if ((sweeps || signature.name.starts_with("eval")) && MustBeLeft(call, call.family, {})) {
     co_return false;
   }
-  // A busy stream holds these up for all of their time, so they wait only at keys that they remove.
-  if (signature.name == "del" || signature.name == "unlink") {
-    for (const std::string_view key : call.args.subspan(1)) {
-      if (call.meter.MustRest()) co_await call.meter.Rest();
-      if (awaited(key)) co_await transaction.GiveWay(call.family, key, *removal);
-    }
-    co_return true;
-  }
-  if (signature.name == "flushdb") removal->only_family = call.family;
   if (sweeps) {
-    co_await transaction.GiveWayEverywhere(*removal);
+    if (!crosses) use.only_family = call.family;
+    co_await call.transaction.GiveWayEverywhere(use);
     co_return true;
   }
-  for (const std::string_view key : keys) {
-    if (awaited(key)) co_await transaction.GiveWay(call.family, key, *removal);
+  if (!crosses) co_return co_await GiveWayAtKeys(call, signature, call.family, use);
+  for (std::int64_t number = 0; const auto family = call.FamilyNumbered(number); ++number) {
+    if (!co_await GiveWayAtKeys(call, signature, *family, use)) co_return false;
   }
   co_return true;
 }
 
-void EndPrecedence(Call& call, const Signature& signature) {
+void NoteForBlocked(Call& call, const Signature& signature) {
+  engine::Transaction& transaction = call.transaction;
+  if (signature.name.starts_with('x') && IsAmong(kBringNoNews, signature)) {
+    transaction.NoteNoNews(transaction.written_bytes() - call.written_before);
+  }
   if (call.footer.blocked) {
+    using enum engine::Role;
     const engine::Vigil& vigil = call.footer.blocked->vigil;
-    const std::vector<std::string_view> keys(vigil.keys.begin(), vigil.keys.end());
-    call.transaction.EndPrecedence(call.family, keys, {vigil.since, true, vigil.takes});
-  } else if (call.resumed && call.transaction.has_waiters()) {
-    call.transaction.EndPrecedence(call.family, KeysOf(signature, call.args, SIZE_MAX),
-                                   {call.resumed});
+    const engine::Role reading = signature.access == Access::kRead ? kReader : kConsumer;
+    const bool moves = signature.keys == Keys::kFirstTwo;
+    transaction.WaitOn(vigil, vigil.takes ? kTaker : reading,
+                       moves ? std::optional(call.args[2]) : std::nullopt);
+  } else if (call.resumed) {
+    transaction.EndWait(*call.resumed);
   }
 }
 

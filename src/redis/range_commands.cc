@@ -1,6 +1,7 @@
 // The commands that go through keys in order.
 #include "redis/data_commands.h"
 #include "redis/glob.h"
+#include "redis/info.h"
 #include "redis/limits.h"
 
 namespace neap::redis {
@@ -31,9 +32,9 @@ engine::KeyRange WithPrefix(std::string_view start, std::string_view prefix) {
   return {std::string(std::max(start, prefix)), std::move(end)};
 }
 
-Result<> TooManyKeys(Call& call, std::string_view advice) {
+Failure TooManyKeys(Call& call, std::string_view advice) {
   call.past_limit = true;
-  return call.Refuse(
+  return Refusal(
       fmt::format("ERR one command may go through {} keys at most: {}", kMaxKeysVisited, advice));
 }
 
@@ -162,16 +163,41 @@ Task<Result<>> CountFrom(Call& call) {
 }
 
 // Only inside MULTI. Elsewhere the session asks for one page after another.
-Task<Result<>> DbSize(Call& call) {
-  std::size_t keys = 0;
+Task<Result<std::uint64_t>> CountInBlock(Call& call, FamilyIndex family) {
+  std::uint64_t keys = 0;
   for (std::optional<std::string> next = ""; next;) {
     if (call.keys_visited > kMaxKeysVisited) co_return TooManyKeys(call, "count outside MULTI");
-    NEAP_CO_LET(engine::Tally tally, co_await call.transaction.Count(call.family, *next));
+    NEAP_CO_LET(engine::Tally tally, co_await call.transaction.Count(family, *next));
     keys += tally.keys;
     call.keys_visited += tally.keys;
     next = std::move(tally.next);
   }
+  co_return keys;
+}
+
+Task<Result<>> DbSize(Call& call) {
+  NEAP_CO_LET(const std::uint64_t keys, co_await CountInBlock(call, call.family));
   co_return call.Answer(keys);
+}
+
+Task<Result<>> Keyspace(Call& call) {
+  std::vector<FamilyIndex> families;
+  while (const auto family = call.FamilyNumbered(std::ssize(families))) families.push_back(*family);
+  engine::Tallies tallies;
+  if (call.args.size() > 2) {
+    NEAP_CO_LET(tallies,
+                co_await call.transaction.CountFamilies(families, std::string(call.args[2])));
+    call.footer.tally.next = tallies.next;
+    if (tallies.next) co_return {};
+  } else {
+    for (const FamilyIndex family : families) {
+      NEAP_CO_LET(const std::uint64_t keys, co_await CountInBlock(call, family));
+      tallies.keys.push_back(keys);
+    }
+  }
+  const std::string text = std::string(call.args[1]) + KeyspaceLines(tallies.keys);
+  if (call.Fits(text.size())) call.reply.Text(text);
+  co_return {};
 }
 
 }  // namespace
@@ -190,6 +216,7 @@ std::span<const DataCommand> RangeSteps() {
   static constexpr auto kSteps = std::to_array<DataCommand>({
       {{kScanStep, -3, Access::kRead}, ScanFrom},
       {{kCountStep, 2, Access::kRead}, CountFrom},
+      {{kKeyspaceStep, -2, Access::kRead}, Keyspace},
       {{"dbsize", 1, Access::kRead}, DbSize},
   });
   return kSteps;

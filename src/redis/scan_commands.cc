@@ -14,7 +14,7 @@ void Scan(Session& session, Args args) {
   }
   Cursors& cursors = session.commons.cursors;
   const std::optional<std::string> start =
-      cursor == 0 ? "" : cursors.Use(session.tenant->name(), session.profile.family, cursor);
+      cursor == 0 ? "" : cursors.Use(session.tenant->id(), session.profile.family, cursor);
   if (!start) {
     return session.reply().Error(
         "ERR invalid cursor: it has expired, or is from another host or column family; start again "
@@ -32,10 +32,13 @@ Task<> DbSize(Session& session, Args args) {
 }  // namespace
 
 // One batch for each page, so that no count is too long for a request. See engine/census.h.
-Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family) {
+Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family,
+                                             std::vector<std::string_view> step) {
   std::uint64_t keys = 0;
+  step.emplace_back();
   for (std::optional<std::string> next = ""; next;) {
-    session.batch.Add(Access::kRead, family, std::array<std::string_view, 2>{kCountStep, *next});
+    step.back() = *next;
+    session.batch.Add(Access::kRead, family, step);
     auto footer = co_await RunAlone(session, {});
     if (!footer) co_return std::nullopt;
     keys += footer->tally.keys;

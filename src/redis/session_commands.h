@@ -50,8 +50,10 @@ Task<std::optional<Footer>> RunAlone(Session& session, Header header, bool repea
 // Adds a step whose arguments are `first` and then `rest`.
 void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {});
 
-// The keys of a family, counted in batches of their own. Replies with the error if it fails.
-Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family);
+// The keys of a family, counted in batches of their own: each is `step` and a ticket. Replies with
+// the error if it fails.
+Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family,
+                                             std::vector<std::string_view> step = {kCountStep});
 
 // Gives a client that stays connected the messages that it was counted for. False if it can't, and
 // the connection is closing. UnsubscribeFromAll must follow.

@@ -67,6 +67,55 @@ TEST_F(Counting, RenamesDoNotChangeTheCount) {
   }
 }
 
+class CountingFamilies : public Counting {
+ protected:
+  CountingFamilies() {
+    cluster_.Change([](catalog::Database& record) {
+      record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+    });
+    world_.RunFor(2s);
+  }
+
+  Task<> KeepMoving() {
+    for (FamilyIndex from = 0, to = 1;; std::swap(from, to)) {
+      const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
+        transaction.Delete(transaction.Selected(from).value(), "a");
+        transaction.Put(transaction.Selected(to).value(), "a", "v", std::nullopt);
+        co_return {};
+      };
+      EXPECT_TRUE(co_await cluster_.replica(0).primary()->Serve({.writes = true}, body));
+    }
+  }
+
+  std::string before_move_ = fmt::format("# Keyspace\r\ndb0:keys={}\r\n", kKeys + 1);
+  std::string after_move_ = fmt::format("# Keyspace\r\ndb0:keys={}\r\ndb1:keys=1\r\n", kKeys);
+};
+
+TEST_F(CountingFamilies, AKeyThatIsBeingMovedCountsOnce) {
+  Scope moving;
+  moving.Spawn(KeepMoving());
+  for (int round = 0; round < 20; ++round) {
+    if (round == 10) Flush();
+    EXPECT_THAT(client_.Do({"INFO", "keyspace"}), testing::AnyOf(before_move_, after_move_));
+  }
+}
+
+TEST_F(CountingFamilies, InABlockEachCountSeesTheWritesBeforeIt) {
+  ASSERT_EQ(client_.Do({"MULTI"}), "OK");
+  ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
+  ASSERT_EQ(client_.Do({"MOVE", "a", "1"}), "QUEUED");
+  ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
+  EXPECT_EQ(client_.Do({"EXEC"}), fmt::format("[{} 1 {}]", before_move_, after_move_));
+}
+
+TEST_F(CountingFamilies, UntilAnUpgradeIsFinishedABlockGetsAnError) {
+  cluster_.machine(3).runtime().set_format(Format::kV4);
+  EXPECT_EQ(client_.Do({"INFO", "keyspace"}), before_move_);
+  ASSERT_EQ(client_.Do({"MULTI"}), "OK");
+  ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
+  EXPECT_THAT(client_.Do({"EXEC"}), testing::StartsWith("[-ERR INFO keyspace cannot be used"));
+}
+
 TEST_F(Counting, ManySmallSlicesAreCountedThoughOneIsAlwaysBeingPurged) {
   cluster_.Change([](catalog::Database& record) {
     record.settings.interval = 5s;

@@ -280,6 +280,28 @@ TEST_F(Precedence, AListThatExpiresAtOnceStillServesItsWaiter) {
   EXPECT_EQ(waiter.Receive(), "[l a]");
 }
 
+TEST_F(Precedence, AFlushWaitsForAllOfAChainOfMoves) {
+  cluster_.machine(3).network().conditions().latency = {2ms, 2ms};
+  for (int stage = 0; stage < 6; ++stage) {
+    Block({"BLMOVE", std::to_string(stage), std::to_string(stage + 1), "LEFT", "RIGHT", "1"});
+  }
+  Tenant& last = Block({"BLPOP", "6", "1"});
+  Pipeline({{"RPUSH", "0", "job"}, {"FLUSHDB"}});
+  EXPECT_EQ(last.Receive(), "[6 job]");
+}
+
+TEST_F(Precedence, ASecondPushWaitsUntilTheFirstHasBeenTaken) {
+  const std::vector waiters{&Block({"BZPOPMIN", "z", "1"}), &Block({"BZPOPMIN", "z", "1"})};
+  Pipeline({{"ZADD", "z", "0", "marker"}, {"ZADD", "z", "0", "marker"}});
+  for (Tenant* waiter : waiters) EXPECT_EQ(waiter->Receive(), "[z marker 0]");
+}
+
+TEST_F(Precedence, AClientIsServedFromTheKeyThatWasPushedToFirst) {
+  Tenant& waiter = Block({"BLPOP", "second", "first", "1"});
+  Pipeline({{"MULTI"}, {"RPUSH", "first", "a"}, {"RPUSH", "second", "b"}, {"EXEC"}});
+  EXPECT_EQ(waiter.Receive(), "[first a]");
+}
+
 class ExpiredPush : public Precedence {
  protected:
   // The waiters' host sees nothing of it until it has expired.
@@ -380,6 +402,54 @@ TEST_F(ExpiredPush, ItServesAWaiterWhosePlaceHasLapsed) {
   world_.RunFor(800ms);
   Resume();
   EXPECT_EQ(waiter.Receive(), "[[k [[1-1 [f v]]]]]");
+}
+
+TEST_F(ExpiredPush, IfAFlushHasDroppedItTooTheWaiterIsToldSo) {
+  const std::vector waiters{&Block({"BLPOP", "k", "1.5"}), &Block({"BLPOP", "k", "0.5"})};
+  Tenant& bystander = Block({"BLPOP", "other", "1.5"});
+  Push({"RPUSH", "k", "a", "b"});
+  world_.RunFor(800ms);
+  Flush();
+  Resume();
+  for (Tenant* waiter : waiters) EXPECT_THAT(waiter->Receive(), HasSubstr("may have been pushed"));
+  EXPECT_EQ(bystander.Receive(), "(nil)");
+}
+
+TEST_F(ExpiredPush, AndSoItIsAfterAFailover) {
+  Tenant& waiter = Block({"BLPOP", "k", "8"});
+  Tenant& bystander = Block({"BLPOP", "other", "8"});
+  Tenant& later = Connect(1);
+  cluster_.machine(0).network().Cut(cluster_.machine(3).network());
+  Push({"RPUSH", "k", "a"});
+  later.Send({"BLPOP", "k", "8"});
+  Flush();
+  world_.RunFor(800ms);  // The later one gives way first.
+  cluster_.machine(0).Kill();
+  world_.RunFor(3s);
+  Resume();
+  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
+  EXPECT_EQ(bystander.Receive(), "(nil)");
+  EXPECT_EQ(later.Receive(), "(nil)");
+}
+
+TEST_F(ExpiredPush, OrIfItsHostWasAwayForAllOfALongerLife) {
+  Tenant& waiter = Block({"BLPOP", "k", "135"});
+  cluster_.machine(3).runtime().Pause();
+  Pipeline({{"MULTI"}, {"RPUSH", "k", "a"}, {"EXPIRE", "k", "90"}, {"EXEC"}});
+  world_.RunFor(90s + 2 * Cluster::kInterval);
+  Resume();
+  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
+}
+
+TEST_F(ExpiredPush, EvenIfThatHostsClocksStoodStill) {
+  Tenant& waiter = Block({"BLPOP", "k", "30"});
+  cluster_.machine(3).runtime().PauseWithClocks(/*wall_too=*/true);
+  world_.RunFor(15s);  // The primary has hung up by then, and so sends no word of the push.
+  Pipeline({{"MULTI"}, {"RPUSH", "k", "a"}, {"EXPIRE", "k", "90"}, {"EXEC"}});
+  world_.RunFor(90s + 2 * Cluster::kInterval);
+  Resume();
+  world_.RunFor(30s);
+  EXPECT_THAT(waiter.Receive(), HasSubstr("may have been pushed"));
 }
 
 TEST_F(ExpiredPush, OneThatCannotBeServedGetsAnError) {

@@ -106,6 +106,17 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   // It can't wait with its changes in place, so its tenant pauses afterwards.
+  Task<Result<engine::Tallies>> CountFamilies(std::vector<FamilyIndex> families,
+                                              std::string /*ticket*/) override {
+    engine::Tallies tallies;
+    for (const FamilyIndex family : families) {
+      std::uint64_t& keys = tallies.keys.emplace_back();
+      for (engine::Tally tally{.next = ""}; tally.next; keys += tally.keys) {
+        NEAP_CO_LET(tally, co_await Count(family, *tally.next));
+      }
+    }
+    co_return tallies;
+  }
   Task<> AwaitPut(const engine::Vigil& /*vigil*/) override {
     waited = true;
     co_return;

@@ -59,6 +59,7 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
   if (!signature->Accepts(call.args)) {
     co_return Refusal("ERR Wrong number of args calling Redis command from script");
   }
+  if (MayGiveWay(call, *signature)) co_await GiveWayToBlocked(call, *signature);
   const DataCommand* const command = DataCommands().Find(call.args[0]);
   if (command == nullptr || (command->flags & DataCommand::kNotInScript) != 0) {
     co_return co_await RunAsHost(job, call);
@@ -67,7 +68,6 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
     co_return Refusal("ERR Write commands are not allowed from read-only scripts.");
   }
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
-  if (call.transaction.has_waiters()) co_await GiveWayToBlocked(call, *signature);
   call.transaction.NoteStep(signature->access == Access::kGrow);
   co_return co_await command->run(call);
 }

@@ -12,7 +12,19 @@ constexpr std::size_t kItemCost = 32;
 
 }  // namespace
 
+std::vector<std::size_t> ServingOrder(const Call& call, Args keys) {
+  std::vector<std::size_t> order;
+  if (call.resumed) order = call.transaction.ReadyKeys(call.family, keys, *call.resumed);
+  std::vector<bool> ready(keys.size());
+  for (const std::size_t index : order) ready[index] = true;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (!ready[index]) order.push_back(index);
+  }
+  return order;
+}
+
 Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purpose purpose) {
+  co_await call.transaction.AwaitTurn(call.family, key, *call.resumed);
   NEAP_CO_LET(Found value, co_await call.Get(key));
   // A group goes with its stream, and its consumers are told so.
   const bool expired = !value && purpose != Purpose::kReadInGroup;
@@ -25,7 +37,8 @@ Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purp
   // The members of a large one are soon removed, and a stream may have gained none.
   const bool large = collections::IdOf(*value).has_value();
   if (purpose == Purpose::kRead) {
-    co_return large&& call.transaction.UnseenPuts(call.family, key) == 0 ? std::nullopt : value;
+    const bool ready = !call.transaction.ReadyKeys(call.family, {&key, 1}, *call.resumed).empty();
+    co_return ready || !large ? value : std::nullopt;
   }
   // To move an element would bring back what others have seen expire.
   if (purpose == Purpose::kTake && !large) co_return value;

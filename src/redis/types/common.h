@@ -32,6 +32,9 @@ Task<Result<Kind>> Open(Call& call, std::string_view key, Type type) {
 // What a command means to do with what it waits for.
 enum class Purpose : std::uint8_t { kRead, kReadInGroup, kTake, kMove };
 
+// The indexes of the keys. For a command that has waited, those that became ready first come first.
+[[nodiscard]] std::vector<std::size_t> ServingOrder(const Call& call, Args keys);
+
 // For a command that has waited. Another type at the key is then as good as none, and what came
 // meanwhile is there for it even if that has expired. If that can't be served, it fails.
 Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purpose purpose);

@@ -60,7 +60,8 @@ Task<Result<>> Pop(Call& call) {
 
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction side,
                             std::optional<std::uint64_t> count, Duration timeout) {
-  for (const std::string_view key : keys) {
+  for (const std::size_t index : ServingOrder(call, keys)) {
+    const std::string_view key = keys[index];
     NEAP_CO_LET(Tree list, co_await OpenAwaited<Tree>(call, key, Type::kList, Purpose::kTake));
     if (!list.existed()) continue;
     call.reply.Array(2);

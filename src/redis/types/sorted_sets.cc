@@ -155,7 +155,8 @@ Task<Result<>> Pop(Call& call) {
 
 Task<Result<>> PopFromFirst(Call& call, Args keys, Direction direction,
                             std::optional<std::uint64_t> count, Duration timeout) {
-  for (const std::string_view key : keys) {
+  for (const std::size_t index : ServingOrder(call, keys)) {
+    const std::string_view key = keys[index];
     NEAP_CO_LET(SortedSet set,
                 co_await OpenAwaited<SortedSet>(call, key, Type::kSortedSet, Purpose::kTake));
     if (!set.existed()) continue;

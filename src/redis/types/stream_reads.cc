@@ -64,8 +64,10 @@ class Reading {
  public:
   Reading(Call& call, Request request) : call_(call), request_(request) {}
 
-  Task<Result<>> Read(std::string_view key, std::string_view after);
+  // The stream with that index in the request.
+  Task<Result<>> Read(std::size_t index);
   Task<Result<>> Finish();
+  [[nodiscard]] bool answered() const { return answered_ > 0; }
 
  private:
   void Begin(std::string_view key);
@@ -85,7 +87,9 @@ void Reading::Begin(std::string_view key) {
   call_.ReplyBytes(key);
 }
 
-Task<Result<>> Reading::Read(std::string_view key, std::string_view after) {
+Task<Result<>> Reading::Read(std::size_t index) {
+  const std::string_view key = request_.keys[index];
+  const std::string_view after = request_.ids[index];
   NEAP_CO_LET(Stream stream, co_await OpenAwaited<Stream>(
                                  call_, key, Type::kStream,
                                  request_.group ? Purpose::kReadInGroup : Purpose::kRead));
@@ -114,7 +118,9 @@ Task<Result<>> Reading::Read(std::string_view key, std::string_view after) {
   }
   NEAP_CO_LET(const Stream::Summary summary, co_await stream.GetSummary());
   NEAP_CO_LET(const StreamId id, after == "$" ? summary.last : ToId(after));
-  if (!call_.meter.Take(2 * sizeof(std::string) + resolved_.emplace_back(TextOf(id)).size()))
+  resolved_.resize(request_.keys.size());
+  resolved_[index] = TextOf(id);
+  if (!call_.meter.Take(2 * sizeof(std::string) + resolved_[index].size()))
     co_return Meter::Starved();
   NEAP_CO_LET(const Ranks ranks, co_await RanksAfter(stream, Shelf::Entries(), id, request_.count));
   if (ranks.size() == 0) co_return {};
@@ -128,8 +134,6 @@ Task<Result<>> Reading::ReadNew(Stream& stream, std::string_view key, Stream::Gr
   const Shelf entries = Shelf::Entries();
   NEAP_CO_LET(const Ranks ranks, co_await RanksAfter(stream, entries, group.last, request_.count));
   if (ranks.size() == 0) co_return {};
-  // All consumers are woken at once, and the one with the shortest way would always win.
-  if (call_.resumed) co_await call_.transaction.StandBy(call_.family, key, *call_.resumed);
   Begin(key);
   NEAP_CO_TRY(co_await ReplyEntries(call_, stream, ranks));
   if (call_.out_of_room) co_return {};
@@ -193,8 +197,10 @@ template <bool InGroup>
 Task<Result<>> Read(Call& call) {
   NEAP_CO_LET(const Request request, Parse(call.args.subspan(1), InGroup));
   Reading reading(call, request);
-  for (std::size_t i = 0; i < request.keys.size() && !call.out_of_room; ++i) {
-    NEAP_CO_TRY(co_await reading.Read(request.keys[i], request.ids[i]));
+  for (const std::size_t index : ServingOrder(call, request.keys)) {
+    NEAP_CO_TRY(co_await reading.Read(index));
+    // As in Redis, one that has waited is served from one stream.
+    if (call.out_of_room || (call.resumed && reading.answered())) break;
   }
   co_return co_await reading.Finish();
 }

@@ -238,17 +238,6 @@ Task<Result<>> SetId(Call& call) {
 
 }  // namespace
 
-Task<Result<std::uint64_t>> CountSpared(Call& call, bool adds) {
-  Args words = call.args.subspan(2);
-  NEAP_CO_LET(const Trimming trimming, TakeTrimming(words, adds));
-  if (const auto most = trimming.most_entries) co_return *most - (adds && *most > 0 ? 1 : 0);
-  if (!trimming.least_id) co_return UINT64_MAX;
-  NEAP_CO_LET(Stream stream, co_await OpenStream(call, call.key()));
-  NEAP_CO_LET(const Ranks all, co_await stream.RanksOf(Shelf::Entries()));
-  NEAP_CO_LET(const Ranks young, co_await stream.RanksOf(Shelf::Entries(), {*trimming.least_id}));
-  co_return young.size() < all.size() ? young.size() : UINT64_MAX;
-}
-
 Result<StreamId> ToId(std::string_view text, std::uint64_t sequence) {
   const std::size_t dash = text.find('-');
   const auto first = ParseUnsigned(text.substr(0, dash));

@@ -26,9 +26,6 @@ bool ReplyEntry(Call& call, StreamId id, const Stream::Words& words);
 Task<Result<>> ReplyEntries(Call& call, Stream& stream, Ranks ranks,
                             Direction direction = Direction::kUp);
 
-// How many of its stream's latest entries this XADD or XTRIM is sure to leave. UINT64_MAX for all.
-Task<Result<std::uint64_t>> CountSpared(Call& call, bool adds);
-
 // What it takes to tell how far through a stream an id is.
 struct Extent {
   static Task<Result<Extent>> Of(Stream& stream);
