@@ -346,6 +346,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
 
 LogIndex Engine::Parts::Append(Attempt& attempt) {
   Journal& journal = context.journal;
+  sleepers.BeginEntry(attempt.visit(), attempt.has_news());
   const Bytes leftover = attempt.TakeLeftover();
   Bytes writes = attempt.TakeWrites();
   context.shared.counters.logged_bytes += writes.size();
@@ -397,7 +398,8 @@ std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock 
   if (parts_->memtables.behind() || parts_->context.readers_held_off) return std::nullopt;
   // A glance can't note what it reads.
   if (parts_->accesses.wanted()) return std::nullopt;
-  engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, depth, clock);
+  engine::Glance glance(parts_->context, parts_->memtables, parts_->tree, parts_->sleepers.lines(),
+                        depth, clock);
   const std::optional<Result<>> ran = body(glance).RunAtOnce();
   if (!ran || !*ran || glance.gave_up()) return std::nullopt;
   return glance.observed_index();
