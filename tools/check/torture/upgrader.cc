@@ -11,7 +11,7 @@ static_assert(kOldestLiveFormat == Format::kV3 && kNewestFormat == Format::kV5);
 
 // How often a field has been encoded that `format` does not have.
 std::uint64_t CountLaterFields(Format format) {
-  return (format < Format::kV4 ? rare_count<"codec: a field of format 4"> : 0) +
+  return (format < Format::kV4 ? rare_count<"codec: a field of format 4">.load() : 0) +
          rare_count<"codec: a field of format 5">;
 }
 
