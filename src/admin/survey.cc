@@ -4,9 +4,10 @@
 #include <ranges>
 
 #include "admin/catalog_loss.h"
-#include "admin/missed_drops.h"
+#include "admin/missed_orders.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
+#include "catalog/whereabouts.h"
 #include "purge/elsewhere.h"
 
 namespace neap::admin {
@@ -63,9 +64,9 @@ Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
   co_return {};
 }
 
-// Settings that format 1 stored have no version. Then it goes by how many hosts agree, and one that
-// has restarted since the catalog was lost, and so knows only the defaults, has no say, except that
-// a doubt never stops the purging.
+// Settings that format 1 stored have no version. Then it goes by how many hosts agree, and one
+// that has restarted since the catalog was lost, and so knows only the defaults, has no say,
+// except that a doubt never stops the purging.
 catalog::ClusterSettings Newest(const std::vector<catalog::ClusterSettings>& copies) {
   if (copies.empty()) return {};
   catalog::ClusterSettings newest = std::ranges::max(copies, {}, [&](const auto& copy) {
@@ -103,6 +104,15 @@ Task<Result<>> ReadCatalog(Cluster& cluster, Survey& survey, Views& views) {
     views[id] = {.record = std::move(record), .in_catalog = true};
   }
   co_return {};
+}
+
+Task<Result<catalog::Wholeness>> LearnHostsIfLost(Cluster& cluster) {
+  io::Consensus& consensus = cluster.catalog().consensus();
+  NEAP_CO_LET(const catalog::Wholeness wholeness, co_await catalog::ReadWholeness(consensus));
+  if (wholeness == catalog::Wholeness::kWhole) co_return wholeness;
+  NEAP_CO_LET(const auto hosts, co_await catalog::ListWhereabouts(consensus));
+  for (const catalog::Node& host : hosts) cluster.Learn(host);
+  co_return wholeness;
 }
 
 void File(Survey& survey, DatabaseView view) {
@@ -176,8 +186,9 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   Survey survey{.catalog = co_await cluster.Connect()};
   bool may_be_lost = false;
   if (survey.catalog) {
-    survey.catalog = (co_await catalog::ReadWholeness(cluster.catalog().consensus()))
-                         .map([&](catalog::Wholeness read) { may_be_lost = MayBeLost(read); });
+    survey.catalog = (co_await LearnHostsIfLost(cluster)).map([&](catalog::Wholeness read) {
+      may_be_lost = MayBeLost(read);
+    });
   }
   survey.settings = cluster.directory().settings();
   Recalled recalled;
@@ -241,7 +252,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
     return std::tie(view.record.name, view.record.created);
   });
-  if (survey.catalog) survey.catalog = co_await ReadMissedDrops(cluster, survey);
+  if (survey.catalog) survey.catalog = co_await ReadMissedOrders(cluster, survey);
   co_await CheckReach(cluster, survey);
   co_return survey;
 }

@@ -14,6 +14,7 @@
 #include "redis/desks.h"
 #include "redis/limits.h"
 #include "redis/pubsub/listener.h"
+#include "redis/sent_scripts.h"
 #include "redis/server.h"
 #include "tenancy/shares.h"
 
@@ -21,15 +22,22 @@ namespace neap::redis {
 
 using ConnectionId = std::uint64_t;
 
+struct ClientListing;
 struct Session;
 
 // A tenant, while it has connections to this host.
 struct Presence {
   using Subscriber = std::function<void(std::string_view channel, std::string_view message)>;
 
+  ScriptTexts scripts;
   std::shared_ptr<tenancy::Share> share;
   std::map<ConnectionId, const Session*> sessions;
-  Semaphore listing{1};  // CLIENT LIST calls every host, so its connections take turns.
+  // CLIENT LIST calls every host. So one list is gathered at a time, for all who have asked by
+  // then.
+  Semaphore listing{1};
+  std::weak_ptr<ClientListing> next_listing;
+  // Subscribers, by how many bytes they had unread at their last message.
+  std::map<std::pair<std::size_t, ConnectionId>, Session*> laggards;
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
 };

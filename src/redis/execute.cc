@@ -8,6 +8,7 @@
 #include "redis/limits.h"
 #include "redis/precedence.h"
 #include "redis/pubsub/board.h"
+#include "redis/queue_work.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
@@ -40,6 +41,9 @@ Task<Result<bool>> AnyChanged(const std::vector<WatchedKey>& watched,
                               engine::Transaction& transaction) {
   for (const auto& [number, key, mark, digest] : watched) {
     NEAP_CO_LET(const FamilyIndex family, transaction.Selected(number));
+    if (transaction.has_ready_keys() && transaction.Awaited(family, key)) {
+      co_await transaction.GiveWay(family, key, {.writes = false});
+    }
     const std::optional<bool> written = transaction.WrittenSince(family, key, mark);
     if (!written) Rare<"redis: EXEC aborts because a watched key's past is forgotten">();
     if (written.value_or(true)) co_return true;
@@ -109,15 +113,17 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     meter.Spend(kStepCost);
     if (step.args.size() > kKiB)
       NEAP_CO_TRY(arguments.Resize(step.args.size() * sizeof(std::string_view)));
-    if (call.transaction.has_waiters() && !co_await GiveWayToBlocked(call, command->signature))
+    if (MayGiveWay(call, command->signature) &&
+        !co_await GiveWayToBlocked(call, command->signature)) {
       break;
+    }
     // A script is judged by the commands that it calls.
     if (command->signature.access == Access::kGrow) {
       call.transaction.NoteStep((command->flags & DataCommand::kNotInScript) == 0);
     }
     Result<> ran = co_await command->run(call);
-    EndPrecedence(call, command->signature);
     NEAP_CO_TRY(call.Conclude(std::move(ran)));
+    NoteForBlocked(call, command->signature);
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
     const bool out_of_room = std::exchange(call.out_of_room, false);
@@ -130,6 +136,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
       co_return Fail(ErrorKind::kInvalid, kNeedsRoom);
     }
     ++call.footer.steps_done;
+    NoteQueueWork(call, command->signature);
     if (header.block_steps) NEAP_CO_TRY(CheckWhole(command->signature, call));
 
     // A batch is logged in one turn, so beside other tenants it ends sooner.

@@ -26,9 +26,6 @@ bool ReplyEntry(Call& call, StreamId id, const Stream::Words& words);
 Task<Result<>> ReplyEntries(Call& call, Stream& stream, Ranks ranks,
                             Direction direction = Direction::kUp);
 
-// How many of its stream's latest entries this XADD or XTRIM is sure to leave. UINT64_MAX for all.
-Task<Result<std::uint64_t>> CountSpared(Call& call, bool adds);
-
 // What it takes to tell how far through a stream an id is.
 struct Extent {
   static Task<Result<Extent>> Of(Stream& stream);
@@ -46,6 +43,10 @@ struct Extent {
 Task<Result<Stream::Group>> GetGroup(Stream& stream, std::string_view key, std::string_view group,
                                      std::string_view context = "");
 [[nodiscard]] Result<> CheckName(std::string_view name);
+// Zero if a clock that was fast gave `since`, and has been put right.
+[[nodiscard]] inline std::chrono::milliseconds IdleTime(const Call& call, engine::Expiry since) {
+  return std::max(call.now() - since, 0ms);
+}
 // Notes that the consumer was seen now, and makes it if need be.
 Task<Result<>> See(Call& call, Stream& stream, std::string_view group, std::string_view consumer);
 
