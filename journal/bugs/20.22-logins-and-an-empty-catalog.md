@@ -15,6 +15,6 @@ Otherwise the hosts are searched, as with etcd down, and failing that the client
 | go by what the host's copy of the directory has, and the catalog lacks | Nothing shows once all nodes have restarted, or on a new disk |
 | always read the marks one after another | Built first. Five rounds of the gatherer made a refusal 2.5 times as slow. A catalog that was never rebuilt now takes two, as before |
 
-**Cost.** A login for an unknown name reads three keys, or seven after a rebuild, where it read one or two. In a blank catalog it gets `TRYAGAIN` while a host is down.
+**Cost.** A login for an unknown name reads three keys, or seven after a rebuild, where it read one or two. Once the catalog has said that it lacks a name, the rest of the reads get a time limit of their own. In a blank catalog it gets `TRYAGAIN` while a host is down.
 
 **Tests.** `tests/admin/lost_logins_test.cc`. The simulation's clients log in again after any refusal.

@@ -104,7 +104,8 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
   if (runtime.Now() >= look_after_ || !CatalogGivenUp()) {
     // It goes on if this stops waiting, since even a late answer shows that the catalog is there.
     const Promise<Result<catalog::Database>> answer;
-    scope_.Spawn(Fulfil(AskCatalog(name), answer));
+    const auto lacked = std::make_shared<bool>();
+    scope_.Spawn(Fulfil(AskCatalog(name, lacked), answer));
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
     const Uptime until = runtime.Now() + limit;
     Result<catalog::Database> record =
@@ -113,6 +114,7 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
       if (const auto found = co_await AskAround(name)) co_return Remember(*found);
       record = co_await io::WithTimeout(runtime, until - runtime.Now(), answer.Get());
     }
+    if (*lacked) record = co_await io::WithTimeout(runtime, limit, answer.Get());
     if (record) co_return Remember(*record, true);
     absent = record.error().kind == ErrorKind::kNotFound;
     if (!absent) look_after_ = runtime.Now() + kCatalogRest;
@@ -142,7 +144,8 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindNamesake(std::string name) {
   co_return Fail(ErrorKind::kNotFound, "no other database has that name");
 }
 
-Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
+Task<Result<catalog::Database>> Locator::AskCatalog(std::string name,
+                                                    std::shared_ptr<bool> lacked) {
   NoteAsked();
   if (routes_.contains(name)) relay_.NoteFruitless();
   absence_.Prepare();
@@ -150,6 +153,7 @@ Task<Result<catalog::Database>> Locator::AskCatalog(std::string name) {
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
     relay_.NoteFruitless();
+    *lacked = true;
     NEAP_CO_LET(const bool proved, co_await absence_.IsProved(name));
     if (!proved) co_return Fail(ErrorKind::kUnavailable, "it may be lost");
   }

@@ -73,7 +73,8 @@ class Locator {
   [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record,
                                                         bool from_catalog = false);
   void NoteAsked();
-  Task<Result<catalog::Database>> AskCatalog(std::string name);
+  // Sets `lacked` once all that is left is to show that the catalog can be believed.
+  Task<Result<catalog::Database>> AskCatalog(std::string name, std::shared_ptr<bool> lacked);
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] bool CatalogGivenUp() const;
   Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
