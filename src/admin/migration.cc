@@ -133,6 +133,10 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
   NEAP_CO_TRY(co_await CheckSilent(cluster, nodes));
 
   NEAP_CO_TRY(co_await StoreAnswers(cluster, std::move(answers)));
+  if (found == Format::kV1) {
+    NEAP_CO_TRY(co_await cluster.Persevere(
+        [&] { return catalog::BarVersion01(cluster.runtime(), catalog.consensus()); }));
+  }
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.RaiseFormat(migrated.to); }));
   co_return migrated;

@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/catalog.h"
 #include "catalog/layout.h"
 #include "catalog/records.h"
+#include "catalog/wholeness.h"
 #include "io/patience.h"
 
 namespace neap::catalog {
 namespace {
+
+constexpr std::size_t kNodesAtOnce = 64;
 
 Task<Result<std::optional<Format>>> ReadFormatKey(io::Consensus& consensus) {
   NEAP_CO_LET(const auto value, co_await consensus.Get(layout::kFormat));
@@ -18,10 +22,12 @@ Task<Result<std::optional<Format>>> ReadFormatKey(io::Consensus& consensus) {
   co_return layout::FromValue<Format>(layout::kFormat, *value);
 }
 
-bool IsListed(const io::Consensus::Item& item) {
-  const auto node = layout::FromValue<std::optional<Node>>(item.key, item.value.value_or(""));
-  return node && node->has_value() && !(*node)->removed;
+std::optional<Node> ListedIn(const io::Consensus::Item& item) {
+  auto node = layout::FromValue<std::optional<Node>>(item.key, item.value.value_or(""));
+  return node && node->has_value() && !(*node)->removed ? *std::move(node) : std::nullopt;
 }
+
+bool IsListed(const io::Consensus::Item& item) { return ListedIn(item).has_value(); }
 
 }  // namespace
 
@@ -45,8 +51,16 @@ Task<Result<std::optional<Format>>> ReadFormat(io::Consensus& consensus) {
 
 Task<Result<>> CheckNotOld(io::Consensus& consensus) {
   NEAP_CO_LET(const std::optional<Format> format, co_await ReadFormat(consensus));
-  if (format && *format < kOldestLiveFormat) co_return NeedsMigration("the catalog", *format);
-  co_return {};
+  if (!format || *format >= kOldestLiveFormat) co_return {};
+  // A worker of 0.3 gives a lost catalog the format that its cluster began with.
+  NEAP_CO_LET(const auto nodes, co_await consensus.List(layout::kNodes));
+  NEAP_CO_LET(const Wholeness wholeness, co_await ReadWholeness(consensus));
+  const auto is_host = [](const io::Consensus::Item& item) {
+    const std::optional<Node> node = ListedIn(item);
+    return node && node->role == Role::kHost;
+  };
+  if (wholeness != Wholeness::kWhole && std::ranges::none_of(nodes.items, is_host)) co_return {};
+  co_return NeedsMigration("the catalog", *format);
 }
 
 Task<Result<>> AwaitNotOld(io::Runtime& runtime, io::Consensus& consensus) {
@@ -69,6 +83,21 @@ Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus)
   }
   NEAP_CO_LET(const auto names, co_await consensus.List(layout::kNames));
   co_return names.items.empty() ? std::nullopt : format;
+}
+
+Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus) {
+  // In a lost one, a version would overrule the drains that the hosts recall.
+  NEAP_CO_LET(const Wholeness wholeness, co_await ReadWholeness(consensus));
+  if (wholeness != Wholeness::kWhole) co_return {};
+  NEAP_CO_LET(const auto nodes, co_await consensus.List(layout::kNodes));
+  Catalog catalog(runtime, consensus);
+  co_return co_await ForEach(nodes.items.size(), kNodesAtOnce,
+                             [&](std::size_t i) -> Task<Result<>> {
+                               std::optional<Node> node = ListedIn(nodes.items[i]);
+                               if (!node) co_return {};
+                               node->version = 1;
+                               co_return co_await catalog.PutBack(*std::move(node));
+                             });
 }
 
 }  // namespace neap::catalog

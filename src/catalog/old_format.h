@@ -1,7 +1,7 @@
 // catalog/old_format.h: keeps nodes and commands away from a cluster that is at a format before
 // kOldestLiveFormat, until `neap upgrade --offline` has migrated it. See admin/migration.h.
 //
-// None of these changes anything.
+// None of these but the last changes anything.
 #pragma once
 
 #include <optional>
@@ -28,5 +28,9 @@ Task<Result<>> AwaitNotOld(io::Runtime& runtime, io::Consensus& consensus);
 // data folder may join it. A catalog that was lost shows nothing, even once a worker has given it
 // a format.
 Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus);
+
+// Version 0.1 reads no format. So each node's entry is given a field that it can't read, and none
+// of its nodes can then register or find another, nor its commands create a database.
+Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus);
 
 }  // namespace neap::catalog

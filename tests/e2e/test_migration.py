@@ -232,6 +232,25 @@ def test_a_purge_does_not_vouch_for_a_host_that_the_old_release_removed(old, ver
     assert elsewhere["removed_hosts"] == ([] if version == "0.1" else ["host-2"])
 
 
+@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
+    """Bug 20.27. It reads no format, and would make backups that purges know nothing of."""
+    old.kill("host")
+    old.kill("worker")
+    old.run("upgrade", "--offline")
+    with contextlib.ExitStack() as nodes:
+        for host in old.names("host"):
+            config = old.dir / "config" / f"{host}.toml"
+            command = [PROGRAMS[version], "serve", "host", "--config", config]
+            node = nodes.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+            nodes.callback(node.kill)
+            assert any("serving" in line for line in node.stderr)
+        with running(version):
+            assert old.run("db", "create", "later", check=False).returncode == 1
+    old.up()
+    assert old.create("later").incr("count") == 1
+
+
 def begin_queues(cluster):
     """Under version 0.2. The two families store their expiries alike."""
     cluster.create("jobs", "--families", "queues,limits")
