@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/rare.h"
+#include "catalog/whereabouts.h"
 #include "host/api.h"
 #include "io/patience.h"
 #include "replication/timing.h"
@@ -148,6 +149,10 @@ Task<> Enlistment::OutlastCatalog() {
     while (directory_.listings() == seen) co_await directory_.changed().Wait();
     seen = directory_.listings();
     io::Patience patience(runtime_, kFirstPause, kLongestPause);
+    // At the first listing it has only just registered.
+    while (seen > 1 && !co_await catalog::NoteWhereabouts(catalog_.consensus(), self_)) {
+      co_await patience.Pause();
+    }
     while (!co_await catalog_.NoteId(cluster_) || !co_await incarnation_.PutBack()) {
       co_await patience.Pause();
     }

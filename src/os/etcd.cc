@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "io/whereabouts.h"
+
 namespace neap::os {
 namespace {
 
@@ -159,8 +161,16 @@ Task<Result<Etcd::Swapped>> Etcd::SwapIf(std::vector<Item> conditions, Item guar
                                       {"success", std::move(success)},
                                       {"failure", Json::array({RangeOf(guard.key)})}};
 
-  NEAP_CO_LET(const Json response, co_await Submit(writes_, std::move(operation)));
-  const Json& outcome = Field(response, "response_txn");
+  Json outcome;
+  if (std::ranges::all_of(keys,
+                          [](auto& key) { return key.starts_with(io::kWhereaboutsPrefix); })) {
+    // The way of a read, which is never refused, and may be repeated.
+    NEAP_CO_LET(outcome,
+                co_await gateway_.Read("/v3/kv/txn", std::move(operation.request["request_txn"])));
+  } else {
+    NEAP_CO_LET(Json response, co_await Submit(writes_, std::move(operation)));
+    outcome = std::move(response["response_txn"]);
+  }
   if (Field(outcome, "succeeded") == true) co_return Swapped{.applied = true};
   co_return Swapped{.found = ValueOf(First(Field(outcome, "responses")))};
 }

@@ -2,6 +2,7 @@
 #include "admin/settings.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
+#include "catalog/old_format.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -117,6 +118,28 @@ TEST_F(CatalogLossTest, ARebuildAsksTheHostsThatItsClusterFileLacksOrHasElsewher
     EXPECT_THAT(rig.Must(RebuildCatalog(rig.admin(), false)).unheard, IsEmpty());
     ASSERT_EQ(Replicas(), 4) << moved;
   }
+}
+
+// Bug 20.42.
+TEST_F(CatalogLossTest, EvenIfItHasThemAllElsewhere) {
+  LoseTheCatalog();
+  admin::Cluster::Options options;
+  for (const auto& [name, node] : nodes)
+    options.seeds.push_back({.name = name, .role = node.role, .peer = "worker:9"});
+  rig.Reconnect(std::move(options));
+  ASSERT_EQ(Refusal(RebuildCatalog(rig.admin(), false)), "");
+  EXPECT_EQ(CatalogTrouble(world.Run(SurveyFleet(rig.admin()))), "");
+}
+
+// Bug 20.41. A worker of 0.3 stores the format that its cluster began with.
+TEST_F(CatalogLossTest, AWorkerDoesNotMakeItLookUnmigrated) {
+  LoseTheCatalog();
+  rig.worker().runtime().set_format(Format::kV2);
+  catalog::Catalog catalog(rig.worker().runtime(), rig.worker().consensus());
+  rig.Must(catalog.Register(nodes.at("worker")));
+  ASSERT_EQ(Refusal(catalog::CheckNotOld(catalog.consensus())), "");
+  EXPECT_EQ(Rebuild().databases, 1);
+  EXPECT_EQ(Operator().directory().format(), kNewestFormat);
 }
 
 // Bug 15.120.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "catalog/layout.h"
+#include "io/whereabouts.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -67,6 +68,9 @@ TEST_F(RebuildAfterAMoveTest, ItIsWaitedForWhileItIsAway) {
 }
 
 TEST_F(RebuildAfterAMoveTest, ItIsWaitedForIfItWasNotAsked) {
+  // As if the hosts that still run were of 0.4, which leaves no address.
+  for (const auto& note : world.consensus().List(io::kWhereaboutsPrefix).items)
+    world.consensus().Swap(note, {{note.key, std::nullopt}});
   EXPECT_EQ(Rebuild({}).frozen.size(), 1);
 }
 

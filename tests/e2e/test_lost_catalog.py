@@ -1,11 +1,13 @@
 """No command takes a catalog that is empty, or partly rebuilt, for a true one."""
 
+import json
 import re
 
 import pytest
 
 from harness import neap
 from test_recovery import lose_catalog
+from tools.local_cluster import wait_until
 
 # Each is refused until a rebuild, and still while that has left `acme` frozen and hosts unheard.
 REFUSED = ["db create fresh", "db create fresh --from acme", "db clone acme twin",
@@ -72,4 +74,16 @@ def test_commands_are_refused_or_go_by_the_hosts(start_cluster, tmp_path, restar
 
     cluster.up()
     cluster.run("catalog", "rebuild")
+    assert cluster.json("db", "set", "--all", "--max-ttl", "9d")["changed"] == 1
+
+
+def test_a_rebuild_finds_running_hosts_that_its_cluster_file_lacks(cluster):
+    cluster.create("acme")
+    known = json.loads(cluster.file.read_text())
+    known["nodes"] = [node for node in known["nodes"] if node["role"] != "host"]
+    older = cluster.dir / "older.json"
+    older.write_text(json.dumps(known))
+    lose_catalog(cluster)
+    cluster.up()
+    wait_until(lambda: neap("catalog", "rebuild", "--cluster", older, check=False).returncode == 0)
     assert cluster.json("db", "set", "--all", "--max-ttl", "9d")["changed"] == 1

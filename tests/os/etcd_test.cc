@@ -4,6 +4,7 @@
 #include <csignal>
 #include <list>
 
+#include "io/whereabouts.h"
 #include "os/files.h"
 #include "os/process.h"
 #include "tests/os/fixture.h"
@@ -362,6 +363,22 @@ TEST_P(ReplacedTest, WatchesEndAndSwapsAreRefusedUntilARebuild) {
   Etcd command(runtime(), environment->network(), {{members[0].client}});
   Do(command.Swap({io::kRebuiltKey, std::nullopt}, {{io::kRebuiltKey, "1"}}));
   EXPECT_TRUE(Do(Add("b", "2")).applied);
+}
+
+// Bug 20.42.
+TEST_P(ReplacedTest, AHostsWhereaboutsAreTakenAllTheSame) {
+  StartCluster(1);
+  Do(Add("a", "1"));
+  Kill(members[0]);
+  fs::remove_all(folder() / members[0].peer);
+  Start(members[0], GetParam());
+  AwaitQuorum();
+  const std::string key = std::string(io::kWhereaboutsPrefix) + "host-0";
+  EXPECT_THAT(runtime().Run(etcd().Swap({key, std::nullopt}, {{key, "here"}, {"b", "2"}})),
+              FailsWith(ErrorKind::kUnavailable, "etcd was replaced"));
+  EXPECT_TRUE(Do(Add(key, "here")).applied);
+  EXPECT_EQ(Do(Add(key, "there")).found, "here");
+  EXPECT_TRUE(etcd().frozen());
 }
 
 // Bug 20.21. The new etcd would wait in silence until it had come as far as the old one.
