@@ -20,7 +20,7 @@ The fix for [1.1](1.1-late-mounts.md) keeps a log that a start found incomplete.
 
 The chosen one was at first passed over, because a damaged segment can't be divided, and because the rest seemed of no use as a folder. But most of what sets a log aside leaves every segment
 readable: a checkpoint or a segment that is missing, or a flipped bit in a checkpoint or a record. Where some bytes can't be divided, the data outranks the deadline: they stay, and the purges wait and say why.
-The quarter is 42 hours by default, and counts from the host's start, so no wrong clock can shorten it. Until then the folder can be put together for the neighbours too.
+The quarter is 42 hours by default, and counts from when the files were set aside. Until then the folder can be put together for the neighbours too.
 
 | how to wipe | why, or why not |
 | --- | --- |
@@ -29,6 +29,19 @@ The quarter is 42 hours by default, and counts from the host's start, so no wron
 | remove the neighbour's checkpoint | Once the files are put back, its wiped record makes the last batch look torn, and the waiting replica's writes in that batch are dropped |
 | **empty that checkpoint** | Chosen. A start takes it for damage, so it excuses those records, and does not trust that replica |
 
+## Restarts
+
+The quarter at first counted from each start, so that no wrong clock could shorten it. A host that never stayed up for that long then wiped nothing, and its neighbours' purges waited for ever.
+The bar now has the date. A clock that is fast at a restart can shorten the quarter, but only databases that are whole again are wiped, so that loses nothing. The test is `SetAsideLog.AndStaysPurgedOnAHostThatKeepsRestarting`.
+
+## The rest of 12.41
+
+A check of the known issues on real processes got a receipt that said "every copy", beside a set-aside log that had the value. The database had left the host, the disk had gone back, and the segment could not be read.
+So a folder with such a log counts as unread, and a purge names its host if that once held the database. The cost is that a rebuild, or a removal, does not count that host as heard until the log has gone.
+
+With two such folders, a replica answered only for the one that it was put in, and the other's log, its only copy, could be removed. A database that no folder showed now answers for every folder's, and each waits for it.
+The tests are `UnreadableSegment.IsNamedByThePurgeOfADatabaseThatHasLeftTheHost` and `TwoUnreadableSegments`.
+
 ## 12.42
 
 Setting files aside only at format 4 would have left bug 1.1 open until `upgrade --finish`, and for a folder whose label has yet to arrive. A step in the manual would have left the claim false for whoever missed it.
@@ -36,9 +49,6 @@ Setting files aside only at format 4 would have left bug 1.1 open until `upgrade
 ## What remains
 
 - Bytes that can't be divided hold up every purge in the folder until the waiting replica is dealt with. A torn last batch is enough, and so is a segment of format 1.
-- What has been wiped is not stored. After a restart the neighbours' purges wait for another quarter, and a host that never stays up for that long wipes nothing.
-- If two folders of one host set their logs aside at once, a database that neither showed answers for only one of them.
-- Nor does a database answer for one if it had left the host, and the disk has gone back to before that, and only an unreadable segment has it.
 - Without hard links, a start on a damaged log needs room for a copy of it.
 
 **Tests.** `tests/admin/set_aside_log_test.cc`, `tests/log/set_aside_test.cc`, and `test_the_last_release_refuses_a_folder_whose_log_is_set_aside`. The simulation missed these because each of its damaged replicas soon has a peer to catch up from, and its disks all have hard links.

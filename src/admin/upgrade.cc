@@ -68,6 +68,26 @@ Upgrade UpgradeOf(const Survey& survey) {
   return upgrade;
 }
 
+Task<Upgrade> InspectUpgrade(Cluster& cluster) {
+  const Survey survey = co_await SurveyNodes(cluster);
+  Upgrade upgrade = UpgradeOf(survey);
+  if (upgrade.finished()) co_return upgrade;
+  std::vector<NodeName> hosts;
+  for (const HostView& host : survey.hosts) {
+    if (!host.report) {
+      upgrade.maybe_prepared.push_back(host.node.name);
+    } else if (NewestFormatOf(host.report->version) == kNewestFormat) {
+      hosts.push_back(host.node.name);
+    }
+  }
+  const auto formats = co_await cluster.CallAll(hosts, host::DescribePreparation{});
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (!formats[i]) upgrade.maybe_prepared.push_back(hosts[i]);
+    if (formats[i] && *formats[i] > upgrade.format) upgrade.prepared.push_back(hosts[i]);
+  }
+  co_return upgrade;
+}
+
 std::string DescribeStragglers(const Upgrade& upgrade) {
   std::vector<std::string> parts;
   for (const auto& [name, version] : upgrade.stragglers) {

@@ -21,9 +21,14 @@ struct Upgrade {
 
   Format format = kOldestLiveFormat;
   std::vector<Straggler> stragglers;  // None once it is finished.
+  // Only InspectUpgrade finds these. A `--finish` that did not end has prepared them, so they can't
+  // go back.
+  std::vector<NodeName> prepared;
+  std::vector<NodeName> maybe_prepared;  // They did not say.
 };
 
 [[nodiscard]] Upgrade UpgradeOf(const Survey& survey);
+Task<Upgrade> InspectUpgrade(Cluster& cluster);
 // "host-1 runs 0.1.0, worker-0 does not answer"
 [[nodiscard]] std::string DescribeStragglers(const Upgrade& upgrade);
 

@@ -182,6 +182,12 @@ struct PrepareForFormat {
   Format format = Format::kV1;
 };
 
+// The latest format that any of its folders is prepared for. Only for hosts of 0.5 or later.
+struct DescribePreparation {
+  static constexpr rpc::Type kType = 110;
+  using Reply = Format;
+};
+
 // How demand is laid out: see schedule::Measures.
 struct Window {
   Instant start{};

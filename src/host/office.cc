@@ -144,7 +144,7 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
-  AnswerEach<PrepareForFormat>(handlers);
+  AnswerEach<PrepareForFormat, DescribePreparation>(handlers);
   handlers.On<ListSlices>([this](rpc::Channel&, ListSlices) { return ListFamilies(replicas_); });
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
@@ -264,6 +264,17 @@ Task<Result<rpc::Done>> Office::Answer(PrepareForFormat request) {
   co_return rpc::Done{};
 }
 
+static Format PreparedFormat(replication::Replicas& replicas) {
+  Format format = replicas.context().runtime.format();
+  for (const replication::Context& folder : replicas.contexts())
+    format = std::max(format, folder.log.raised_format());
+  return format;
+}
+
+Task<Result<Format>> Office::Answer(DescribePreparation /*request*/) {
+  co_return PreparedFormat(replicas_);
+}
+
 Task<Result<>> Office::UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work) {
   if (Primary* const primary = replicas_.PrimaryOf(id)) {
     NEAP_CO_LET(const Served served, co_await primary->Use(std::move(work)));
@@ -294,14 +305,11 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
 // are prepared, that may have looked for the last time.
 static bool MissesUpgrade(replication::Replicas& replicas, const catalog::Database& record,
                           const Import& request) {
-  const auto prepared = [](const replication::Context& folder) {
-    return std::max(folder.log.raised_format(), folder.runtime.format()) >= Format::kV4;
-  };
   const bool made_at_format_3 = !record.former_holders;
   return made_at_format_3 && request.stored_as == DbId{} &&
          std::ranges::count(record.settings.retention, table::ExpiryOwner::kUnsaid,
                             &engine::Retention::old_expiries) > 0 &&
-         std::ranges::any_of(replicas.contexts(), prepared);
+         PreparedFormat(replicas) >= Format::kV4;
 }
 
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {

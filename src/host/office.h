@@ -26,8 +26,9 @@ class Office {
   Task<Result<ReplicaReport>> Answer(Scour request);
   Task<Result<Verified>> Answer(Verify request);
   Task<Result<engine::Salvaged>> Answer(Salvage request);
-  // Fails unless the host leads the database throughout.
   Task<Result<rpc::Done>> Answer(PrepareForFormat request);
+  Task<Result<Format>> Answer(DescribePreparation request);
+  // Fails unless the host leads the database throughout.
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
   Task<> MendLater(DbId id);
   Task<Semaphore::Permit> AwaitTurnToSalvage(DbId id);

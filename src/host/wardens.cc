@@ -138,7 +138,11 @@ void Wardens::Describe(HostReport& report) const {
   const replication::Context& fullest = std::ranges::min_element(wardens_, {}, spare)->context;
   report.disk = fullest.files.errands().space().measured();
   report.condition = fullest.condition;
-  report.has_unread_folder = !replicas_.all_known();
+  // A log that is set aside may be from before some database left, and have been unreadable.
+  report.has_unread_folder =
+      !replicas_.all_known() || std::ranges::any_of(wardens_, [](const Warden& warden) {
+        return warden.context.log.set_aside().any();
+      });
   for (const FolderId id : volumes_.missing()) report.missing_folders.push_back(ToString(id));
 
   for (const Warden& warden : wardens_) {

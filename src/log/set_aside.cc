@@ -40,12 +40,6 @@ Task<Result<>> SyncIfThere(io::Disk& disk, std::string folder) {
   co_return !synced && synced.error().kind == ErrorKind::kNotFound ? Result<>() : synced;
 }
 
-Task<Result<>> PutBar(io::Disk& disk) {
-  const Bytes bar(EncodeCheckpoint(Format::kV4, {kBar}, ""));
-  NEAP_CO_TRY(co_await files::ReplaceFile(disk, CheckpointPath(kBar), bar, io::Lane::kCold));
-  co_return co_await disk.SyncFolder(kCheckpointFolder);
-}
-
 Task<Result<>> RemoveBar(io::Disk& disk) {
   NEAP_CO_TRY(co_await files::RemoveIfThere(disk, CheckpointPath(kBar)));
   co_return co_await SyncIfThere(disk, kCheckpointFolder);
@@ -201,7 +195,9 @@ Task<Result<>> SetAside::Open() {
 
 Task<Result<>> SetAside::AddAll() {
   Rare<"log: incomplete files were set aside">();
-  NEAP_CO_TRY(co_await PutBar(disk_));
+  std::optional<Instant> date;
+  if (any_) date = co_await DateOfBar(disk_);
+  NEAP_CO_TRY(co_await PutBar(disk_, date));
   any_ = true;
   contents_.reset();
   for (const std::string_view folder : kFolders) {

@@ -53,6 +53,8 @@ struct Services {
   bool reads_by_lease = false;  // See host::Options.
 };
 
+struct Context;
+
 // What replication keeps once for the whole host.
 struct Commons {
   // While `muted` returns true, every link is down.
@@ -83,6 +85,9 @@ struct Commons {
   std::set<DbId> wound_back;
   // The catalog has been told of any data folder that the host had, and no longer finds.
   bool roll_called = false;
+  std::vector<const Context*> folders;
+  // The first listing named these, and no folder showed them. Any log that was set aside may.
+  std::set<DbId> unfound;
 };
 
 // The parts of one data folder that replication is given.

@@ -239,6 +239,7 @@ void Replicas::OnRecord(DbId id, const catalog::Database* record) {
   unseen_.erase(id);
   if (!record->dropped) by_name_[record->name] = id;
   Replica* const known = Find(id);
+  if (known == nullptr && !listed_) commons_.unfound.insert(id);
   (known != nullptr ? *known : Ensure(id, ChooseFolder())).Confirm(*record);
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "log/bar.h"
 #include "replication/replicas.h"
 #include "replication/timing.h"
 
@@ -20,13 +21,26 @@ std::set<DbId> IdsOf(const std::vector<Replica*>& replicas) {
   return ids;
 }
 
+// How long ago an earlier start set the files aside. If this one did, it notes the date.
+Task<Duration> TimeSetAside(const Context& folder) {
+  io::Disk& disk = folder.files.errands().disk();
+  const Instant now = folder.runtime.WallTime();
+  if (const std::optional<Instant> date = co_await log::DateOfBar(disk); date && *date <= now)
+    co_return now - *date;
+  if (const Result<> put = co_await log::PutBar(disk, now); !put)
+    spdlog::warn("cannot date the log that was set aside: {}", put.error().message);
+  co_return Duration::zero();
+}
+
 }  // namespace
 
 Shelf::Shelf(Replicas& replicas, Commons& commons, Storage storage, std::uint32_t number,
              std::uint64_t log_bytes)
     : replicas_(replicas),
       log_bytes_(log_bytes),
-      context_(commons, storage, MakeLog(commons.services, storage), number) {}
+      context_(commons, storage, MakeLog(commons.services, storage), number) {
+  commons.folders.push_back(&context_);
+}
 
 Shelf::~Shelf() {
   context_.files.OnDamage([](DbId, FileId) {});
@@ -62,22 +76,33 @@ Task<Result<>> Shelf::FindFiles() {
   co_return {};
 }
 
+// Those that a log which was set aside here may hold.
+std::vector<Replica*> Shelf::Concerned() const {
+  std::vector<Replica*> concerned = replicas_.AllIn(context_);
+  for (const DbId id : context_.commons.unfound) {
+    Replica* const elsewhere = Find(id) == nullptr ? replicas_.Find(id) : nullptr;
+    if (elsewhere != nullptr) concerned.push_back(elsewhere);
+  }
+  return concerned;
+}
+
 // Each replica has then caught up with a peer, been let lead by `db accept-loss`, or been erased.
 // Until then the files may be its only copy, so they are only rid of those that have gone on.
 Task<> Shelf::RemoveSetAsideOnceReplaced() {
   log::SetAside& set_aside = log_->set_aside();
-  const Uptime opened = context_.runtime.Now();
   const std::set<DbId> found = IdsOf(replicas_.AllIn(context_));
+  const Duration earlier = co_await TimeSetAside(context_);
+  const Uptime since = context_.runtime.Now() - earlier;
   while (!replicas_.listed()) co_await io::Sleep(context_.runtime, kTick);
-  const std::set<DbId> listed = IdsOf(replicas_.AllIn(context_));
-  Uptime next_ridding = opened;
+  const std::set<DbId> listed = IdsOf(Concerned());
+  Uptime next_ridding = since;
   while (set_aside.any()) {
     co_await io::Sleep(context_.runtime, kSetAsidePause);
     if (context_.failure) co_return;
     bool awaited = false;
     bool overdue = false;
     std::set<DbId> gone_on;
-    for (const Replica* replica : replicas_.AllIn(context_)) {
+    for (const Replica* replica : Concerned()) {
       const Store& store = replica->store();
       // All that the folder had of one that was not found may be in a segment that can't be read.
       if (found.contains(store.id()) ? store.awaits_replacement()
@@ -88,7 +113,7 @@ Task<> Shelf::RemoveSetAsideOnceReplaced() {
       gone_on.insert(store.id());
       // Its old values may be there too. They stay no longer than they could in any segment.
       const Duration interval = replica->record().settings.interval;
-      overdue |= interval > 0s && context_.runtime.Now() - opened > interval / 4;
+      overdue |= interval > 0s && context_.runtime.Now() - since > interval / 4;
     }
     if (!awaited || co_await set_aside.Vanished()) {
       if (const Result<> removed = co_await set_aside.Remove(); !removed) {

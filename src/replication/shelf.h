@@ -39,6 +39,7 @@ class Shelf final : log::Owner {
 
   log::Log& MakeLog(const Services& services, const Storage& storage);
   Task<Result<>> FindFiles();
+  [[nodiscard]] std::vector<Replica*> Concerned() const;
   Task<> RemoveSetAsideOnceReplaced();
   [[nodiscard]] Replica* Find(DbId db) const;
   Replica& Claim(DbId db);

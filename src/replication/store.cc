@@ -135,7 +135,12 @@ purge::Places Store::Places() const {
   };
   add_if_unknown(kLooseFiles, context_.files.Floor(id()));
   add_if_unknown(kLog, context_.log.OldestData(id()));
-  if (context_.log.set_aside().MayHold(id())) places.push_back({kLogSetAside, purge::kUnknown});
+  const auto has_it_aside = [this](const Context* folder) {
+    return folder->log.set_aside().MayHold(id()) &&
+           (folder == &context_ || context_.commons.unfound.contains(id()));
+  };
+  if (std::ranges::any_of(context_.commons.folders, has_it_aside))
+    places.push_back({kLogSetAside, purge::kUnknown});
   for (const auto& each : doubles_) {
     if (const auto other = each.lock())
       std::ranges::copy(other->Places(), std::back_inserter(places));

@@ -216,6 +216,22 @@ TEST_F(OldExpiries, ARestoreThatIsRepeatedWithTheOtherAnswerIsNotTakenForFresh) 
   EXPECT_TRUE(rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily))).copy.existed);
 }
 
+TEST_F(OldExpiries, AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack) {
+  const auto inspect = [&] { return world.Run(InspectUpgrade(rig.admin())); };
+  MarkUpgraded();
+  ASSERT_NE(Refusal(FinishUpgrade(rig.admin())), "");
+  EXPECT_THAT(inspect().prepared, testing::IsEmpty());
+  const auto answer_too_late = [&](std::vector<ExpiryQuestion>& questions) {
+    rig.machine(4).Kill();
+    return Say(ExpiryOwner::kFamily)(questions);
+  };
+  ASSERT_THAT(Refusal(FinishUpgrade(rig.admin(), answer_too_late)), HasSubstr("not ready"));
+  EXPECT_THAT(inspect().maybe_prepared, testing::ElementsAre("host-4"));
+  rig.RestartEverything();
+  world.RunFor(5s);
+  EXPECT_THAT(inspect().prepared, testing::SizeIs(4));
+}
+
 TEST_F(OldExpiries, AnUpgradeThatIsRepeatedWithTheOtherAnswerFails) {
   MarkUpgraded();
   Finish(Say(ExpiryOwner::kTenant));

@@ -95,6 +95,21 @@ TEST_F(SetAsideLog, ANeighbourThatServesIsPurgedOnTime) {
   EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), DbId{2})).record.holders, IsEmpty());
 }
 
+TEST_F(SetAsideLog, AndStaysPurgedOnAHostThatKeepsRestarting) {
+  AddNeighbour(kInterval);
+  RestartWithADamagedCheckpoint();
+  rig.Fill(0, 20, "later");
+  const Instant overwritten = world.WallTime();
+  for (int start = 0; start < 5; ++start) {
+    machine.Kill();
+    rig.Start(0);
+    world.RunFor((kInterval + (kInterval / 20) + 5s) / 5);
+  }
+  EXPECT_THAT(rig.Search("private-"), IsEmpty());
+  EXPECT_EQ(rig.Show("neighbour").WhyNotPurged(overwritten), "");
+  EXPECT_TRUE(HasSetAside());
+}
+
 TEST_F(SetAsideLog, TheReplicaThatWaitsGetsItsWritesBackLongAfterANeighbourHasGoneOn) {
   AddNeighbour(kInterval);
   rig.Use("acme");
@@ -192,6 +207,65 @@ TEST_P(UnreadableSegment, IsKeptForTheReplicaThatOnlyItHasUntilThatIsDropped) {
               HasSubstr("host-4 found its log incomplete"));
   EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), lone.id)).record.holders, IsEmpty());
   EXPECT_EQ(copies(), 0);
+}
+
+// Nothing shows which of the two folders had which database.
+TEST(TwoUnreadableSegments, BothAreKeptForEitherReplica) {
+  for (const std::size_t dropped : {0, 1}) {
+    Rig rig;
+    WantOneReplica(rig);
+    sim::Machine& machine = rig.machine(4);
+    machine.Kill();
+    rig.Start(4, rig.OptionsOf(4), {0, 1});
+    rig.world().RunFor(15s);
+    catalog::Database model = rig.Record();
+    model.settings.interval = 1h;
+    const std::array<std::string, 2> names{"first", "second"};
+    for (const std::size_t i : {0, 1}) {
+      rig.Must(rig.admin().catalog().Create({.id = DbId{2 + i},
+                                             .name = names[i],
+                                             .created = rig.world().WallTime(),
+                                             .settings = model.settings,
+                                             .passwords = model.passwords,
+                                             .wanted = {"host-4"}}));
+      rig.world().RunFor(2s);
+      rig.Use(names[i]);
+      rig.Fill(4, 20, "private-" + names[i]);
+    }
+    machine.LosePower();
+    for (const std::size_t number : {0, 1}) {
+      sim::Disk& disk = machine.disk(number);
+      ASSERT_THAT(disk.Search("private-"), Not(IsEmpty()));
+      // So that each new replica goes to the other folder.
+      if (!disk.Search("private-first").empty())
+        disk.conditions().capacity_bytes -= disk.conditions().capacity_bytes / 4;
+      for (const std::string& path : disk.Search("private-")) disk.FlipBit(path, 1);
+    }
+    rig.Start(4, rig.OptionsOf(4), {0, 1});
+    rig.world().RunFor(20s);
+    const auto stored = [&](std::size_t i) {
+      return !machine.disk(0).Search("private-" + names[i]).empty() ||
+             !machine.disk(1).Search("private-" + names[i]).empty();
+    };
+    const auto left = rig.world().Run(DropDatabase(rig.admin(), DbId{2 + dropped}));
+    EXPECT_FALSE(left && left->record.holders.empty() && stored(dropped));
+    rig.world().RunFor(20s);
+    EXPECT_TRUE(stored(1 - dropped));
+    EXPECT_THAT(rig.Must(DropDatabase(rig.admin(), DbId{3 - dropped})).record.holders, IsEmpty());
+    EXPECT_FALSE(stored(0) || stored(1));
+  }
+}
+
+// The disk may have gone back to before acme left it.
+TEST_P(UnreadableSegment, IsNamedByThePurgeOfADatabaseThatHasLeftTheHost) {
+  rig.Use("acme");
+  rig.Change([](catalog::Database& record) { record.former_holders = {{{.host = "host-4"}}}; });
+  world.RunFor(20s);
+  EXPECT_THAT(rig.Must(PurgeDatabase(rig.admin(), "acme", true)).elsewhere.Clauses(),
+              testing::Contains(HasSubstr("host-4 may once have held it")));
+  rig.Must(DropDatabase(rig.admin(), lone.id));
+  EXPECT_THAT(rig.Must(PurgeDatabase(rig.admin(), "acme", true)).elsewhere.Clauses(),
+              Not(testing::Contains(HasSubstr("host-4"))));
 }
 
 INSTANTIATE_TEST_SUITE_P(Folders, UnreadableSegment,

@@ -21,6 +21,20 @@ struct UpgradeOptions : OperatingOptions {
   OldExpiriesFlag old_expiries;
 };
 
+std::string DescribeWayBack(const admin::Upgrade& upgrade) {
+  if (!upgrade.prepared.empty()) {
+    return fmt::format(", but no node can go back: `neap upgrade --finish` has got as far as {}.\n",
+                       Count(upgrade.prepared.size(), "host"));
+  }
+  if (upgrade.maybe_prepared.empty())
+    return ", so a node can still go back to the earlier release.\n";
+  return fmt::format(
+      ", so a node can still go back to the earlier release, unless `neap upgrade --finish` was "
+      "begun. "
+      "That can't be told without {}.\n",
+      Join(upgrade.maybe_prepared));
+}
+
 Outcome Describe(const admin::Upgrade& upgrade) {
   Outcome outcome{{{"format", NumberOf(upgrade.format)},
                    {"newest_format", NumberOf(kNewestFormat)},
@@ -31,7 +45,7 @@ Outcome Describe(const admin::Upgrade& upgrade) {
     outcome.text += ", the newest. There is nothing left to upgrade.\n";
     return outcome;
   }
-  outcome.text += ", so a node can still go back to the earlier release.\n";
+  outcome.text += DescribeWayBack(upgrade);
   if (upgrade.stragglers.empty()) {
     outcome.text += fmt::format(
         "Every node is ready. `neap upgrade --finish` moves to format {}, with no way back.\n",
@@ -133,7 +147,7 @@ Result<> UpgradeOffline(UpgradeOptions options) {
 Result<> Upgrade(const UpgradeOptions& options) {
   if (options.offline) return UpgradeOffline(options);
   return Operate(options, Needs::kCatalog, [&](admin::Cluster& cluster) -> Task<Result<Outcome>> {
-    if (!options.finish) co_return Describe(admin::UpgradeOf(co_await admin::SurveyNodes(cluster)));
+    if (!options.finish) co_return Describe(co_await admin::InspectUpgrade(cluster));
     co_return (co_await admin::FinishUpgrade(cluster, AnswerWith(options.old_expiries)))
         .map(Describe);
   });
