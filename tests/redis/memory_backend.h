@@ -106,6 +106,17 @@ class MemoryTransaction final : public engine::Transaction {
   }
 
   // It can't wait with its changes in place, so its tenant pauses afterwards.
+  Task<Result<engine::Tallies>> CountFamilies(std::vector<FamilyIndex> families,
+                                              std::string /*ticket*/) override {
+    engine::Tallies tallies;
+    for (const FamilyIndex family : families) {
+      std::uint64_t& keys = tallies.keys.emplace_back();
+      for (engine::Tally tally{.next = ""}; tally.next; keys += tally.keys) {
+        NEAP_CO_LET(tally, co_await Count(family, *tally.next));
+      }
+    }
+    co_return tallies;
+  }
   Task<> AwaitPut(const engine::Vigil& /*vigil*/) override {
     waited = true;
     co_return;
@@ -169,6 +180,7 @@ class MemoryBackend final : public Backend {
   explicit MemoryBackend(io::Runtime& runtime) : runtime_(runtime) {}
 
   Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database, std::string password) override {
+    if (database == out_of_reach) co_return Fail(ErrorKind::kUnavailable, "nobody answers");
     if (!databases.contains(database) || password != MemoryDatabase::kPassword) {
       co_return Fail(ErrorKind::kInvalid, "wrong database or password");
     }
@@ -193,7 +205,8 @@ class MemoryBackend final : public Backend {
     return runtime_.random().Chance(0.2) ? Glanced{} : Glanced{1};
   }
   // A few are refused, as when a primary steps down.
-  void Confirm(DbId /*db*/, std::uint64_t /*mark*/, std::function<void(bool)> told) override {
+  void Confirm(DbId /*db*/, std::uint64_t /*mark*/, Instant /*right_until*/,
+               std::function<void(bool)> told) override {
     runtime_.Schedule(runtime_.random().Between(0us, 200us),
                       std::bind_front(std::move(told), !runtime_.random().Chance(0.02)));
   }
@@ -202,6 +215,7 @@ class MemoryBackend final : public Backend {
   std::map<std::string, MemoryDatabase> databases{{"acme", {}}, {"other", {}}};
   Instant now{1'800'000'000s};
   std::size_t locates = 0;
+  std::optional<std::string> out_of_reach;  // A name whose logins can't be judged.
 
  private:
   static DbId IdOf(const std::string& name) { return DbId{name == "acme" ? 1U : 2U}; }
