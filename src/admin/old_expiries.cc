@@ -51,20 +51,14 @@ Task<Result<Provenance>> ReadProvenance(catalog::Catalog& catalog) {
 }
 
 // Setting a TTL gives each family that there is an entry in `retention`, which outlasts the TTL.
-// But a copy drops the empty ones at the end, if its source gains a family while it is being made.
-bool MayHaveHadTtl(const Database& record, std::size_t family) {
-  const engine::Settings& settings = record.settings;
-  const bool copy = !record.templates.empty() ||
-                    settings.identity.phase_seed != schedule::IdentityOf(record.name).phase_seed;
-  return family < settings.retention.size() || (copy && settings.added_families > 0);
-}
-
 std::vector<ExpiryQuestion> QuestionsAbout(const Database& record) {
   const engine::Settings& settings = record.settings;
+  const bool any_ttl = std::ranges::any_of(settings.retention, &engine::Retention::has_ttl);
   std::vector<ExpiryQuestion> questions;
-  for (std::size_t i = 0; i < settings.families.size() && MayHaveHadTtl(record, i); ++i) {
-    const std::string& family = settings.families[i];
-    questions.push_back({record.name, family, settings.RetentionOf(family)});
+  for (std::size_t i = 0; i < std::min(settings.families.size(), settings.retention.size()); ++i) {
+    const engine::Retention& retention = settings.retention[i];
+    questions.push_back(
+        {record.name, settings.families[i], retention, any_ttl && !retention.has_ttl()});
   }
   return questions;
 }
@@ -89,21 +83,31 @@ Result<> AskAll(const AskAboutExpiries& ask, std::vector<ExpiryQuestion>& questi
 
 }  // namespace
 
+// In a family that never had a TTL, `family` would have writes clear the tenant's expiries.
+void ExpiryQuestion::AnswerWithOthers(ExpiryOwner owner) {
+  if (!bystander || owner != ExpiryOwner::kFamily) {
+    retention.old_expiries = owner;
+  } else if (Unanswered(*this)) {
+    retention.old_expiries = ExpiryOwner::kTenant;
+  }
+}
+
 Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
   std::vector<std::string> names;
-  for (const auto& [database, family, retention] : questions) {
-    if (retention.old_expiries == ExpiryOwner::kUnsaid)
-      names.push_back(fmt::format("{}/{}", database, family));
+  for (const ExpiryQuestion& question : questions) {
+    if (!Unanswered(question)) continue;
+    names.push_back(fmt::format("{}/{}{}", question.database, question.family,
+                                question.retention.has_ttl() ? "" : " (none now)"));
   }
   if (names.empty()) return {};
-  const std::string example = names.front();
+  const std::string example = names.front().substr(0, names.front().find(' '));
   if (const std::size_t all = names.size(); all > kFamiliesNamed) {
     names.resize(kFamiliesNamed);
     names.push_back(fmt::format("and {} more", all - kFamiliesNamed));
   }
   return Fail(
       ErrorKind::kInvalid,
-      "these families have or had a TTL, and may have expiries from version 0.2, which "
+      "these families may have had a TTL, and expiries from version 0.2, which "
       "did not store whose they are: {}. A write renews an expiry that is the family's, and not "
       "one that the tenant gave. Say which they are with --old-expiries family or "
       "--old-expiries tenant, or for one family with --old-expiries {}=family",

@@ -13,11 +13,16 @@
 
 namespace neap::admin {
 
-// A family that has or had a TTL, and may have such expiries.
+// A family that may have had a TTL, and such expiries.
 struct ExpiryQuestion {
+  // For an answer that is given for many families at once.
+  void AnswerWithOthers(table::ExpiryOwner owner);
+
   std::string database;
   std::string family;
   engine::Retention retention;  // The answer goes in `old_expiries`. An earlier run's may be there.
+  // It has no TTL, and another family's explains why it seems to have had one.
+  bool bystander = false;
 };
 
 // Answers them all, or fails. It is not called with none.

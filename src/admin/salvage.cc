@@ -59,7 +59,7 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   // So may a disk that is not mounted. A host that was removed has been given up.
   for (const catalog::Holder& entry : view.record.removed) {
     const auto folder = purge::FormerFolder::Of(entry);
-    if (!folder) continue;
+    if (!folder || cluster.directory().Removed(folder->host)) continue;
     co_return Fail(ErrorKind::kUnavailable,
                    "{0} no longer finds its data folder {1}, which may have a sound copy. Start it "
                    "on that folder or, if that is gone, with `--give-up-folder {1}`",

@@ -40,7 +40,8 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 // A witness erases itself only for a drop, or once another has stored a later record.
 //
 // An override goes past the witnesses. The directory has notes of it, but every host that has those
-// may be silent. So a database that does not run also waits for whoever could have been let lead.
+// may be silent. So a database also waits for whoever could have been let lead. One that runs is
+// spared that if only one host is silent, which could have confirmed no write alone.
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
   if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
@@ -76,8 +77,10 @@ Verdict Strays::Judge(const DatabaseView& view) const {
   std::set<NodeName> heirs;
   const bool begun = record.accept_loss_on || HasMissed(survey_, record.id, Order::kOverrideBegun);
   if (begun) heirs.insert(unheard_.begin(), unheard_.end());
+  const bool spared =
+      !begun && view.primary() != nullptr && unheard_.size() <= 1 && record.wanted.size() > 1;
   for (const catalog::Holder& holder : record.holders) {
-    if (view.Unseen(holder.host) && (begun || view.primary() == nullptr)) heirs.insert(holder.host);
+    if (view.Unseen(holder.host) && !spared) heirs.insert(holder.host);
   }
   if (heirs.empty()) return {};
   return {kUnheard, fmt::format("if a loss was accepted, it may have gone on from {}",

@@ -18,7 +18,7 @@ namespace layout = catalog::layout;
 
 AskAboutExpiries Say(ExpiryOwner owner) {
   return [owner](std::vector<ExpiryQuestion>& questions) {
-    for (ExpiryQuestion& question : questions) question.retention.old_expiries = owner;
+    for (ExpiryQuestion& question : questions) question.AnswerWithOthers(owner);
     return Result<>();
   };
 }
@@ -285,6 +285,28 @@ TEST_F(OldExpiries, AFamilyWhoseTtlWasRemovedIsAskedAboutToo) {
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
   EXPECT_TRUE(APushRenews("jobs"));
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+}
+
+TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithTheTtl) {
+  MarkUpgraded();
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
+  rig.Must(ChangeDatabase(rig.admin(), "acme",
+                          {.add_families = {"queues"}, .family = "queues", .default_ttl = 1h}));
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
+              HasSubstr("acme/default (none now), acme/queues."));
+  Finish(Say(ExpiryOwner::kFamily));
+  EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
+  EXPECT_NE(Do({"TTL", "jobs"}), "-1");
+  Finish(Say(ExpiryOwner::kFamily));
+}
+
+TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {
+  MarkUpgraded();
+  rig.Change([](catalog::Database& record) { record.settings.retention.clear(); });
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"more"}}));
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  Finish();
+  rig.Must(RestoreAsBack());
 }
 
 // Its record was drafted before the answers were stored, and made after the last look for such.

@@ -91,7 +91,7 @@ TEST_F(OverruledHosts, NorAfterARebuildThatAcceptedTheLossAndAnother) {
   world.RunFor(10s);
   GoOnAt({"host-3", "host-4"});
   LoseTheCatalog();
-  ASSERT_THAT(Rebuild().frozen, IsEmpty());
+  ASSERT_THAT(Rebuild(true).frozen, IsEmpty());
   ReturnWithout({3, 4});
   ExpectItToWaitFor({3, 4});
 }
@@ -103,7 +103,7 @@ TEST_F(OverruledHosts, CanBeRevivedByNameAndThenStaySo) {
   ASSERT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
   LoseTheCatalog();
-  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  EXPECT_THAT(Rebuild(true).frozen, IsEmpty());
 }
 
 TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
@@ -114,6 +114,19 @@ TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
   rig.machine(2).consensus().conditions().reachable = true;
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
+}
+
+class OverruledHostsThatRunOn : public LostCatalogTest {};
+
+// Host 0 has only been cut off, for all that it can tell, and hosts 2 and 3 may have gone on.
+TEST_F(OverruledHostsThatRunOn, AreRuledOutOnlyIfNoTwoHostsAreSilent) {
+  Kill({2, 3});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  ASSERT_THAT(rig.Record().config.in_sync, SizeIs(2));
+  LoseTheCatalog();
+  EXPECT_THAT(Rebuild().frozen, SizeIs(1));
+  Start({3});
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
 }
 
 }  // namespace

@@ -63,6 +63,18 @@ TEST_F(Salvage, WaitsForADiskThatIsNotMounted) {
   rig_.ExpectFilled(0, Rig::kKeys, std::string(300, 'v'));
 }
 
+TEST_F(Salvage, DoesNotWaitForAFormerFolderOfAHostThatWasRemoved) {
+  rig_.machine(2).Kill();
+  rig_.Start(2, rig_.OptionsOf(2), {1});
+  rig_.world().RunFor(20s);
+  rig_.machine(2).Kill();
+  rig_.Must(RemoveNode(rig_.admin(), "host-2"));
+  ASSERT_TRUE(rig_.Settle());
+  DamageCopies(Rig::kHosts);
+  rig_.Reconnect();
+  EXPECT_THAT(rig_.Must(FindLostFiles(rig_.admin(), "acme")), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   DamageCopies(3);
   rig_.RestartEverything();  // Or a cache would answer for some of what is lost.

@@ -34,12 +34,13 @@ void Store(const std::string& item, OldExpiriesFlag& given) {
 // A name that is mistyped must not leave its family with the answer for all the rest.
 Result<> ApplyFlag(const OldExpiriesFlag& given, std::vector<ExpiryQuestion>& questions) {
   std::set<std::string> known;
-  for (auto& [database, family, retention] : questions) {
-    for (const std::string& scope :
-         {std::string(), database, fmt::format("{}/{}", database, family)}) {
-      known.insert(scope);
-      if (given.contains(scope)) retention.old_expiries = given.at(scope);
+  for (ExpiryQuestion& question : questions) {
+    const std::string own = fmt::format("{}/{}", question.database, question.family);
+    known.insert({std::string(), question.database, own});
+    for (const std::string& scope : {std::string(), question.database}) {
+      if (given.contains(scope)) question.AnswerWithOthers(given.at(scope));
     }
+    if (given.contains(own)) question.retention.old_expiries = given.at(own);
   }
   for (const auto& [scope, owner] : given) {
     if (known.contains(scope)) continue;
@@ -59,8 +60,9 @@ std::string DescribeTtl(const engine::Retention& retention) {
 Result<> Prompt(std::vector<ExpiryQuestion>& questions) {
   bool explained = false;
   ExpiryOwner for_the_rest = ExpiryOwner::kUnsaid;
-  for (auto& [database, family, retention] : questions) {
-    if (retention.old_expiries == ExpiryOwner::kUnsaid) retention.old_expiries = for_the_rest;
+  for (ExpiryQuestion& question : questions) {
+    auto& [database, family, retention, bystander] = question;
+    if (retention.old_expiries == ExpiryOwner::kUnsaid) question.AnswerWithOthers(for_the_rest);
     if (retention.old_expiries != ExpiryOwner::kUnsaid) continue;
     if (!std::exchange(explained, true)) {
       fmt::print(stderr,
