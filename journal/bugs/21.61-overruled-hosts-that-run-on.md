@@ -13,4 +13,4 @@ A primary and its backup were cut off, and overruled. Then etcd was lost, every 
 **What no fix can help.** The two serve before any rebuild, too. They have heard from nobody but each other, so they can't tell this from an outage of etcd, through which they must serve.
 That is the risk of `accept-loss` while the others may only be cut off.
 
-**Test.** `OverruledHostsThatRunOn`. The first tests had restarted every overruled host.
+**Test.** `OverruledHostsThatRunOn`, whose second test is expected to fail. The first tests had restarted every overruled host.

@@ -2,6 +2,7 @@
 #include "admin/old_expiries.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/backup_folder.h"
 #include "admin/settings.h"
@@ -298,6 +299,16 @@ TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithThe
   EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
   EXPECT_NE(Do({"TTL", "jobs"}), "-1");
   Finish(Say(ExpiryOwner::kFamily));
+}
+
+// Expected to fail: what is left of bug 2.4. Version 0.4 raised the format, and did not ask.
+TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
+  MarkUpgraded();
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
+  rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
+  const bool renewed = APushRenews("jobs");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(renewed) << "bug 2.4", "bug 2.4");
 }
 
 TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {

@@ -1,4 +1,6 @@
 // Hosts that an accepted loss left behind come back first, to a catalog that has been lost.
+#include <gtest/gtest-spi.h>
+
 #include "admin/survivor.h"
 #include "tests/admin/lost_catalog.h"
 
@@ -127,6 +129,25 @@ TEST_F(OverruledHostsThatRunOn, AreRuledOutOnlyIfNoTwoHostsAreSilent) {
   EXPECT_THAT(Rebuild().frozen, SizeIs(1));
   Start({3});
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
+}
+
+// Expected to fail: bug 21.61.
+TEST_F(OverruledHostsThatRunOn, DoNotServeWhileTheyAreCutOff) {
+  Kill({2});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "given up"}), "OK");
+  for (const std::size_t host : {0, 1}) {
+    rig.machine(host).consensus().conditions().reachable = false;
+    sim::World::Cut(rig.machine(host), rig.desk());
+    for (const std::size_t other : {2, 3, 4})
+      sim::World::Cut(rig.machine(host), rig.machine(other));
+  }
+  Start({2});
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("acme"), "host-2"));
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-2", "host-3"}; });
+  world.RunFor(10s);
+  ASSERT_EQ(rig.Do(2, {"SET", "k", "since"}), "OK");
+  const std::string read = rig.Do(0, {"GET", "k"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, "given up") << "bug 21.61", "bug 21.61");
 }
 
 }  // namespace
