@@ -2,6 +2,7 @@
 #include "admin/old_expiries.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/backup_folder.h"
 #include "admin/settings.h"
@@ -18,7 +19,7 @@ namespace layout = catalog::layout;
 
 AskAboutExpiries Say(ExpiryOwner owner) {
   return [owner](std::vector<ExpiryQuestion>& questions) {
-    for (ExpiryQuestion& question : questions) question.retention.old_expiries = owner;
+    for (ExpiryQuestion& question : questions) question.AnswerWithOthers(owner);
     return Result<>();
   };
 }
@@ -216,6 +217,22 @@ TEST_F(OldExpiries, ARestoreThatIsRepeatedWithTheOtherAnswerIsNotTakenForFresh) 
   EXPECT_TRUE(rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily))).copy.existed);
 }
 
+TEST_F(OldExpiries, AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack) {
+  const auto inspect = [&] { return world.Run(InspectUpgrade(rig.admin())); };
+  MarkUpgraded();
+  ASSERT_NE(Refusal(FinishUpgrade(rig.admin())), "");
+  EXPECT_THAT(inspect().prepared, testing::IsEmpty());
+  const auto answer_too_late = [&](std::vector<ExpiryQuestion>& questions) {
+    rig.machine(4).Kill();
+    return Say(ExpiryOwner::kFamily)(questions);
+  };
+  ASSERT_THAT(Refusal(FinishUpgrade(rig.admin(), answer_too_late)), HasSubstr("not ready"));
+  EXPECT_THAT(inspect().maybe_prepared, testing::ElementsAre("host-4"));
+  rig.RestartEverything();
+  world.RunFor(5s);
+  EXPECT_THAT(inspect().prepared, testing::SizeIs(4));
+}
+
 TEST_F(OldExpiries, AnUpgradeThatIsRepeatedWithTheOtherAnswerFails) {
   MarkUpgraded();
   Finish(Say(ExpiryOwner::kTenant));
@@ -269,6 +286,38 @@ TEST_F(OldExpiries, AFamilyWhoseTtlWasRemovedIsAskedAboutToo) {
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
   EXPECT_TRUE(APushRenews("jobs"));
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+}
+
+TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithTheTtl) {
+  MarkUpgraded();
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
+  rig.Must(ChangeDatabase(rig.admin(), "acme",
+                          {.add_families = {"queues"}, .family = "queues", .default_ttl = 1h}));
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
+              HasSubstr("acme/default (none now), acme/queues."));
+  Finish(Say(ExpiryOwner::kFamily));
+  EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
+  EXPECT_NE(Do({"TTL", "jobs"}), "-1");
+  Finish(Say(ExpiryOwner::kFamily));
+}
+
+// Expected to fail: what is left of bug 2.4. Version 0.4 raised the format, and did not ask.
+TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
+  MarkUpgraded();
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
+  rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
+  const bool renewed = APushRenews("jobs");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(renewed) << "bug 2.4", "bug 2.4");
+}
+
+TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {
+  MarkUpgraded();
+  rig.Change([](catalog::Database& record) { record.settings.retention.clear(); });
+  rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"more"}}));
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  Finish();
+  rig.Must(RestoreAsBack());
 }
 
 // Its record was drafted before the answers were stored, and made after the last look for such.

@@ -1,4 +1,6 @@
 // Hosts that an accepted loss left behind come back first, to a catalog that has been lost.
+#include <gtest/gtest-spi.h>
+
 #include "admin/survivor.h"
 #include "tests/admin/lost_catalog.h"
 
@@ -91,7 +93,7 @@ TEST_F(OverruledHosts, NorAfterARebuildThatAcceptedTheLossAndAnother) {
   world.RunFor(10s);
   GoOnAt({"host-3", "host-4"});
   LoseTheCatalog();
-  ASSERT_THAT(Rebuild().frozen, IsEmpty());
+  ASSERT_THAT(Rebuild(true).frozen, IsEmpty());
   ReturnWithout({3, 4});
   ExpectItToWaitFor({3, 4});
 }
@@ -103,7 +105,7 @@ TEST_F(OverruledHosts, CanBeRevivedByNameAndThenStaySo) {
   ASSERT_THAT(Rebuild(true, {.revive = {"acme"}}).frozen, IsEmpty());
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
   LoseTheCatalog();
-  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  EXPECT_THAT(Rebuild(true).frozen, IsEmpty());
 }
 
 TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
@@ -114,6 +116,38 @@ TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
   rig.machine(2).consensus().conditions().reachable = true;
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
+}
+
+class OverruledHostsThatRunOn : public LostCatalogTest {};
+
+// Host 0 has only been cut off, for all that it can tell, and hosts 2 and 3 may have gone on.
+TEST_F(OverruledHostsThatRunOn, AreRuledOutOnlyIfNoTwoHostsAreSilent) {
+  Kill({2, 3});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  ASSERT_THAT(rig.Record().config.in_sync, SizeIs(2));
+  LoseTheCatalog();
+  EXPECT_THAT(Rebuild().frozen, SizeIs(1));
+  Start({3});
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+}
+
+// Expected to fail: bug 21.61.
+TEST_F(OverruledHostsThatRunOn, DoNotServeWhileTheyAreCutOff) {
+  Kill({2});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "given up"}), "OK");
+  for (const std::size_t host : {0, 1}) {
+    rig.machine(host).consensus().conditions().reachable = false;
+    sim::World::Cut(rig.machine(host), rig.desk());
+    for (const std::size_t other : {2, 3, 4})
+      sim::World::Cut(rig.machine(host), rig.machine(other));
+  }
+  Start({2});
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("acme"), "host-2"));
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-2", "host-3"}; });
+  world.RunFor(10s);
+  ASSERT_EQ(rig.Do(2, {"SET", "k", "since"}), "OK");
+  const std::string read = rig.Do(0, {"GET", "k"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, "given up") << "bug 21.61", "bug 21.61");
 }
 
 }  // namespace
