@@ -7,8 +7,11 @@
 **Cause.** A rewrite of members begins with the search for orphans, which stepped from id to id until it found no more. Ids grow with the time, and neither the last slice nor the memtable has an end.
 The search also gave up the loop after every 16 ids, while the tenant made hundreds in each turn. The mending that follows a salvage stepped through the ids in the same way.
 
-**Fix.** All three use `IdWalk`. After 64 steps it bisects for the greatest id that has a member, and ends there. It cuts off only ranges that it has seen to be empty since the search began,
+**Fix.** All three use `IdWalk`. After 16 looks it bisects for the greatest id that has a member, and ends there. It cuts off only ranges that it has seen to be empty since the search began,
 so all that it leaves out is newer than the time that the rewrite purges through. What is deleted is judged as before. The search now rests only when its meter says so, about every half millisecond.
+
+An end alone made the case pass, but was not enough. Under 75 s of that load, at an interval of 6 s, the purge still fell 71 s behind. A look costs a block of each run, and there was one for each id,
+so the search was slower than the tenant, and each had more to do than the last. A look now takes up to 256 keys. On a busy machine the search then passed about 100,000 collections a second, while the tenant made about 35,000.
 
 | another end | why not |
 | --- | --- |
@@ -19,4 +22,4 @@ so all that it leaves out is newer than the time that the rewrite purges through
 
 **Tests.** `SearchForOrphans.DoesNotRunAfterNewCollections`, and `IdWalk.*`, which checks random walks against a model.
 
-**Cost.** Up to 64 more looks in a walk that has taken 64 already.
+**Cost.** Up to 64 more looks in a walk that has taken 16 already. A look at a large collection takes 16 keys, not one.

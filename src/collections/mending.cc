@@ -160,15 +160,15 @@ class Round {
 
   // A head may have been renamed to where the search had already been.
   Task<Result<>> ByMembers() {
-    for (engine::IdWalk walk(engine::AllMembers(), std::bind_front(&Round::FirstMember, this));;) {
+    for (engine::IdWalk walk(engine::AllMembers(), std::bind_front(&Round::ScanMembers, this));;) {
       NEAP_CO_LET(const std::optional<engine::CollectionId> id, co_await walk.Next());
       if (!id) co_return {};
       NEAP_CO_TRY(co_await MendOnce(*id, {}));
     }
   }
 
-  Task<Result<engine::Page>> FirstMember(engine::KeyRange range) {
-    return Scan(hidden_, std::move(range), 1);
+  Task<Result<engine::Page>> ScanMembers(engine::KeyRange range, std::size_t limit) {
+    return Scan(hidden_, std::move(range), limit);
   }
 
   Task<Result<>> MendOnce(engine::CollectionId id, Name name) {

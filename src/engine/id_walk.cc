@@ -8,8 +8,11 @@
 namespace neap::engine {
 namespace {
 
-// Finding the end takes up to a look for each bit of an id. A shorter walk is spared that.
-constexpr std::size_t kStepsWithNoEnd = 64;
+// Finding the end takes up to a look for each bit of an id. A short walk is spared that.
+constexpr std::size_t kLooksWithNoEnd = 16;
+// A look costs a block of each run. It takes this many keys for each id that the last one found.
+constexpr std::size_t kKeysPerId = 16;
+constexpr std::size_t kMostKeys = 256;
 
 }  // namespace
 
@@ -19,25 +22,27 @@ IdWalk::IdWalk(const KeyRange& range, Scan scan) : rest_(AllMembers()), scan_(st
 }
 
 Task<Result<std::optional<CollectionId>>> IdWalk::Next() {
-  NEAP_CO_LET(const std::optional<CollectionId> id, co_await FirstIn(rest_));
-  if (!id) co_return id;
-  rest_.start = *MembersOf(*id).end;
-  if (++steps_ == kStepsWithNoEnd) NEAP_CO_TRY(co_await FindEnd(*id));
-  co_return id;
+  if (found_.empty()) {
+    NEAP_CO_LET(found_, co_await FirstIn(rest_, std::min(kKeysPerId * last_found_, kMostKeys)));
+    if (found_.empty()) co_return std::nullopt;
+    last_found_ = found_.size();
+    rest_.start = *MembersOf(*found_.rbegin()).end;
+    if (++looks_ == kLooksWithNoEnd) NEAP_CO_TRY(co_await FindEnd(*found_.rbegin()));
+  }
+  co_return found_.extract(found_.begin()).value();
 }
 
-Task<Result<std::optional<CollectionId>>> IdWalk::FirstIn(KeyRange range) {
-  while (!range.empty()) {
-    NEAP_CO_LET(Page page, co_await scan_(range));
-    if (!page.items.empty()) {
-      const std::string_view key = page.items[0].key.view();
-      if (const std::optional<CollectionId> id = IdOfMember(key)) co_return id;
-      page.next = std::string(key) + '\0';
+Task<Result<IdWalk::Ids>> IdWalk::FirstIn(KeyRange range, std::size_t keys) {
+  Ids ids;
+  while (ids.empty() && !range.empty()) {
+    NEAP_CO_LET(Page page, co_await scan_(range, keys));
+    for (const Page::Item& item : page.items) {
+      if (const std::optional<CollectionId> id = IdOfMember(item.key.view())) ids.insert(*id);
     }
     if (!page.next) break;
     range.start = *std::move(page.next);
   }
-  co_return std::nullopt;
+  co_return ids;
 }
 
 // It bisects, and cuts off only what it has seen to be empty. Ids grow with the time, but the clock
@@ -47,12 +52,12 @@ Task<Result<>> IdWalk::FindEnd(CollectionId seen) {
   for (std::uint64_t high = UINT64_MAX; low < high;) {
     const std::uint64_t middle = std::midpoint(high, low);  // Rounded up.
     KeyRange upper{PrefixOf(CollectionId{middle}), rest_.end};
-    std::optional<CollectionId> found;
+    Ids found;
     if (!upper.empty()) {
-      NEAP_CO_LET(found, co_await FirstIn(upper));
-      if (!found) rest_.end = std::move(upper.start);
+      NEAP_CO_LET(found, co_await FirstIn(upper, 1));
+      if (found.empty()) rest_.end = std::move(upper.start);
     }
-    if (found) {
+    if (!found.empty()) {
       low = middle;
     } else {
       high = middle - 1;

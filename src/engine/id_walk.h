@@ -1,13 +1,14 @@
 // engine/id_walk.h: steps through the collections that have members in a range of the hidden
 // family.
 //
-// It steps from id to id, so a live collection of any size costs one look. It ends however fast new
-// collections are made, since it may leave out those that are newer than itself.
+// A live collection of any size costs one look at most, and small ones share theirs. It ends
+// however fast new collections are made, since it may leave out those that are newer than itself.
 #pragma once
 
 #include <cstddef>
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "base/result.h"
 #include "base/task.h"
@@ -18,8 +19,8 @@ namespace neap::engine {
 
 class IdWalk {
  public:
-  // As Transaction::Scan, with a limit of one key.
-  using Scan = std::function<Task<Result<Page>>(KeyRange)>;
+  // As Transaction::Scan.
+  using Scan = std::function<Task<Result<Page>>(KeyRange, std::size_t limit)>;
 
   IdWalk(const KeyRange& range, Scan scan);
 
@@ -27,13 +28,18 @@ class IdWalk {
   Task<Result<std::optional<CollectionId>>> Next();
 
  private:
-  Task<Result<std::optional<CollectionId>>> FirstIn(KeyRange range);
+  using Ids = std::set<CollectionId>;
+
+  // Those of the first few members in the range. Empty only if it has none.
+  Task<Result<Ids>> FirstIn(KeyRange range, std::size_t keys);
   // Cuts off what lies beyond the greatest id that has a member now. `seen` has been passed.
   Task<Result<>> FindEnd(CollectionId seen);
 
   KeyRange rest_;
   Scan scan_;
-  std::size_t steps_ = 0;
+  Ids found_;  // Before `rest_`, and yet to be given out.
+  std::size_t last_found_ = 1;
+  std::size_t looks_ = 0;
 };
 
 }  // namespace neap::engine

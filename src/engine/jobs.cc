@@ -177,7 +177,8 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
 Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause, Ask ask) {
   const io::Runtime& runtime = context_.shared.runtime;
   const Uptime began = runtime.Now();
-  NEAP_CO_LET(std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause));
+  Duration searched{};
+  NEAP_CO_LET(std::unique_ptr<Reservation> reservation, co_await Reserve(slices, cause, searched));
   if (const std::optional<std::size_t> newer = RunsToLeaveOut(*reservation)) {
     NEAP_CO_TRY(co_await PurgeOlderRuns(*reservation, *newer));
     if (cause == schedule::Cause::kPeriodic) {
@@ -186,7 +187,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
       cause = schedule::Cause::kWrites;
     }
     reservation.reset();
-    NEAP_CO_LET(reservation, co_await Reserve(slices, cause));
+    NEAP_CO_LET(reservation, co_await Reserve(slices, cause, searched));
   }
   if (reservation->held.empty()) co_return {};
   const Runs inputs = reservation->inputs();
@@ -227,7 +228,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const schedule::Adviser::Job described{*job.claim.drift, job.InputBytes(), job.claim.interval,
                                          job.claim.due_in};
   const Uptime offered = runtime.Now();
-  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slices.back()));
+  NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slices.back(), searched));
   const Duration in_pool = runtime.Now() - offered;
   const schedule::Advice advice = Heed(done.load.advice, described);
   std::vector<Runs> stacks(done.outputs.empty() ? 1 : 0);
@@ -307,7 +308,8 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
 }
 
 Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<SliceRef>& slices,
-                                                         schedule::Cause cause) {
+                                                         schedule::Cause cause,
+                                                         Duration& searched) {
   // The others are retried so often that a new run for each attempt would pile up.
   const Instant recent =
       cause == schedule::Cause::kPeriodic
@@ -318,7 +320,11 @@ Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<Slice
   const bool readied = slices.front()->readied && slices.front()->readied->time >= recent;
   Instant reaped = Instant::max();
   if (slices.front()->family == context_.settings.hidden_family()) {
-    NEAP_CO_LET(reaped, readied ? slices.front()->readied->time : co_await orphans_.Reap(slices));
+    NEAP_CO_LET(const Orphans::Reaped search, readied
+                                                  ? Orphans::Reaped{slices.front()->readied->time}
+                                                  : co_await orphans_.Reap(slices));
+    reaped = search.through;
+    searched = search.in_slices;
   }
   if (readied || memtables_.memory_bytes() <= kMostUnflushedBytesPerSlice * tree_.slice_count()) {
     NEAP_CO_LET(auto reservation,
@@ -347,8 +353,10 @@ schedule::Claim Jobs::ClaimFor(schedule::Share share, Instant due) const {
   return {context_.db, share, due - context_.journal.Now(), context_.settings.interval};
 }
 
-Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job, const Runs& inputs, SliceRef last) {
-  Task<Result<Done>> run = WhenEither(AwaitOutputs(std::move(job), inputs), AwaitLoss(inputs));
+Task<Result<Jobs::Done>> Jobs::RunInPool(pool::Job job, const Runs& inputs, SliceRef last,
+                                         Duration searched) {
+  Task<Result<Done>> run =
+      WhenEither(AwaitOutputs(std::move(job), inputs, searched), AwaitLoss(inputs));
   if (GoneBy(inputs).value_or(Expiry::min()) <= ToExpiry(context_.Horizon())) return run;
   return WhenEither(std::move(run), AwaitLapse(inputs, std::move(last)));
 }
@@ -381,7 +389,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitLoss(Runs inputs) {
   co_return Fail(ErrorKind::kUnavailable, "a rewrite or a range delete took the job's inputs");
 }
 
-Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
+Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs, Duration searched) {
   const std::optional<Expiry> gone_by = GoneBy(inputs);
   NEAP_CO_LET(const std::uint64_t section_bytes, co_await LargestSectionBytes(std::move(inputs)));
   std::optional<HeavyJobs::Claim> memory;
@@ -409,7 +417,9 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs) {
     co_return Fail(ErrorKind::kUnavailable, "the pool is full");
   }
 
-  if (cap == context_.shared.worker_bytes_per_s) Measure(input_bytes, outcome->timing);
+  if (cap == context_.shared.worker_bytes_per_s) {
+    Measure(input_bytes, {outcome->timing.worked, outcome->timing.held + searched});
+  }
 
   Done done{.load = outcome->load, .tab = outcome->tab};
   std::vector<FileInfo> files;

@@ -54,18 +54,20 @@ class Jobs {
   [[nodiscard]] std::optional<std::size_t> RunsToLeaveOut(const Reservation& reservation) const;
   // Purges the slice through the time when the burst began.
   Task<Result<>> PurgeOlderRuns(Reservation& reservation, std::size_t newer);
+  // `searched` is how long it looked for orphans in them. That counts as a part of their job.
   Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
-                                                     schedule::Cause cause);
+                                                     schedule::Cause cause, Duration& searched);
   [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given,
                                       const schedule::Adviser::Job& job) const;
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;
   // It gives the job up as soon as one of its inputs has left the manifest.
-  Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs, SliceRef last);
+  Task<Result<Done>> RunInPool(pool::Job job, const Runs& inputs, SliceRef last,
+                               Duration searched = {});
   Task<Result<Done>> AwaitLoss(Runs inputs);
   // Ends with no outputs once all of the inputs have expired, and the last is its slice's oldest.
   Task<Result<Done>> AwaitLapse(Runs inputs, SliceRef last);
   void Tell(FamilyIndex family, const Reservation& reservation, Ask ask, bool lapsed);
-  Task<Result<Done>> AwaitOutputs(pool::Job job, Runs inputs);
+  Task<Result<Done>> AwaitOutputs(pool::Job job, Runs inputs, Duration searched);
   void Measure(std::uint64_t bytes, schedule::Timing timing);
 
   Context& context_;

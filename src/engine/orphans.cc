@@ -24,15 +24,10 @@ std::optional<CollectionId> IdNamedBy(const Bytes& value) {
 
 }  // namespace
 
-Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
-  const Instant began = context_.LogHorizon();
-  if (memtables_.behind()) co_await memtables_.CaughtUp();
+Task<Result<Orphans::Reaped>> Orphans::Reap(std::vector<SliceRef> slices) {
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
-  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
-    if (!memtable) continue;
-    const auto scan = [&](KeyRange range) { return ScanUnflushed(*memtable, std::move(range)); };
-    NEAP_CO_TRY(co_await JudgeAll(IdWalk(AllMembers(), scan)));
-  }
+  NEAP_CO_LET(const Instant began, co_await ReapUnflushed());
+  const Uptime entered = context_.shared.runtime.Now();
   for (const SliceRef& slice : slices) {
     if (slice->gone) continue;
     NEAP_CO_TRY(co_await OpenAll(slice->runs));
@@ -43,8 +38,27 @@ Task<Result<Instant>> Orphans::Reap(std::vector<SliceRef> slices) {
     }
     NEAP_CO_TRY(co_await JudgeAll(Walk(place.bounds)));
   }
+  const Duration in_slices = context_.shared.runtime.Now() - entered;
   if (!ownerless_.empty()) NEAP_CO_TRY(co_await Reunite());
-  co_return began;
+  co_return Reaped{began, in_slices};
+}
+
+Task<Result<Instant>> Orphans::ReapUnflushed() {
+  const std::uint64_t too_early = searches_begun_;
+  const Semaphore::Permit permit = co_await in_memtables_.Acquire();
+  if (last_whole_search_ > too_early) co_return last_whole_search_began_;
+  const Instant began = context_.LogHorizon();
+  ++searches_begun_;
+  if (memtables_.behind()) co_await memtables_.CaughtUp();
+  for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
+    if (!memtable) continue;
+    const auto scan = [&](KeyRange range, std::size_t limit) {
+      return ScanUnflushed(*memtable, std::move(range), limit);
+    };
+    NEAP_CO_TRY(co_await JudgeAll(IdWalk(AllMembers(), scan)));
+  }
+  last_whole_search_ = searches_begun_;
+  co_return last_whole_search_began_ = began;
 }
 
 Task<Result<>> Orphans::JudgeAll(IdWalk walk) {
@@ -56,29 +70,30 @@ Task<Result<>> Orphans::JudgeAll(IdWalk walk) {
   }
 }
 
-Task<Result<Page>> Orphans::ScanUnflushed(const Memtable& memtable, KeyRange range) {
+Task<Result<Page>> Orphans::ScanUnflushed(const Memtable& memtable, KeyRange range,
+                                          std::size_t limit) {
   const FamilyIndex family = context_.settings.hidden_family();
   Meter& meter = context_.chores;
   if (memtable.keys(family) == nullptr) co_return Page{};
   if (meter.MustRest()) co_await meter.Rest();
   co_await memtable.Order(family, [&meter] { return meter.Rest(); });
-  const Excerpt cut = memtable.keys(family)->Cut(range, {.values = 1, .visits = kVisitsAtOnce});
-  const auto value = std::ranges::find_if(
-      cut.items, [](const Excerpt::Item& item) { return !EntryOf(item.write).tombstone; });
+  const Excerpt cut = memtable.keys(family)->Cut(range, {.values = limit, .visits = kVisitsAtOnce});
   Page page{.next = cut.stop};
-  if (value != cut.items.end()) {
-    page.items.push_back({.key = Bytes(std::string(EntryOf(value->write).key))});
+  for (const Excerpt::Item& item : cut.items) {
+    const table::Entry entry = EntryOf(item.write);
+    if (!entry.tombstone) page.items.push_back({.key = Bytes(std::string(entry.key))});
   }
-  const std::size_t visits = page.items.empty() && cut.stop ? kVisitsAtOnce : cut.items.size();
+  const std::size_t visits =
+      page.items.size() < limit && cut.stop ? kVisitsAtOnce : cut.items.size();
   meter.Spend((visits + cut.deleted.size()) * kVisitCost);
   co_return page;
 }
 
-Task<Result<Page>> Orphans::ScanMembers(KeyRange range) {
+Task<Result<Page>> Orphans::ScanMembers(KeyRange range, std::size_t limit) {
   Page page;
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-    NEAP_CO_LET(page,
-                co_await transaction.Scan(transaction.hidden_family(), range, 1, Contents::kKeys));
+    NEAP_CO_LET(page, co_await transaction.Scan(transaction.hidden_family(), range, limit,
+                                                Contents::kKeys));
     co_return {};
   }));
   co_return page;

@@ -27,12 +27,17 @@ class Orphans {
  public:
   using Transact = std::function<Task<Result<LogIndex>>(Engine::Body)>;
 
+  struct Reaped {
+    Instant through;     // None is left of a collection that ended before this.
+    Duration in_slices;  // The part of the search that smaller slices would have shortened.
+  };
+
   Orphans(const Context& context, const Memtables& memtables, Tree& tree, Transact transact)
       : context_(context), memtables_(memtables), tree_(tree), transact_(std::move(transact)) {}
 
   // Logs the deletion of each orphan that has a key in these slices of the hidden family, or could
-  // come to. Returns a time: none is left of a collection that ended before then.
-  Task<Result<Instant>> Reap(std::vector<SliceRef> slices);
+  // come to.
+  Task<Result<Reaped>> Reap(std::vector<SliceRef> slices);
   // When the collection that has this key of the hidden family ends, if nothing more is written.
   // Expiry::min() if it has ended, and Expiry::max() if that is not known.
   Task<Result<Expiry>> EndOf(std::string_view key);
@@ -41,6 +46,8 @@ class Orphans {
   using Ids = std::set<CollectionId>;
   using Name = std::pair<FamilyIndex, std::string>;
 
+  // Returns when its search began, which is after the call.
+  Task<Result<Instant>> ReapUnflushed();
   Task<Result<>> JudgeAll(IdWalk walk);
   // In one transaction.
   Task<Result<>> Judge(Ids ids);
@@ -48,8 +55,8 @@ class Orphans {
   Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
   [[nodiscard]] IdWalk Walk(const KeyRange& range);
   // These two are an IdWalk::Scan.
-  Task<Result<Page>> ScanMembers(KeyRange range);
-  Task<Result<Page>> ScanUnflushed(const Memtable& memtable, KeyRange range);
+  Task<Result<Page>> ScanMembers(KeyRange range, std::size_t limit);
+  Task<Result<Page>> ScanUnflushed(const Memtable& memtable, KeyRange range, std::size_t limit);
   // Gives each ownerless id its first entry back, or deletes its members if no head names it.
   Task<Result<>> Reunite();
   Task<Result<std::map<CollectionId, Name>>> FindHeads(const Ids& ids);
@@ -60,6 +67,11 @@ class Orphans {
   Transact transact_;
   Ids ownerless_;           // They have members, and no first entry.
   Semaphore reuniting_{1};  // One search of the database serves all the rewrites that wait for it.
+  // So does one search of the memtables.
+  Semaphore in_memtables_{1};
+  std::uint64_t searches_begun_ = 0;
+  std::uint64_t last_whole_search_ = 0;
+  Instant last_whole_search_began_{};
 };
 
 }  // namespace neap::engine

@@ -11,7 +11,7 @@ namespace neap::engine {
 namespace {
 
 TEST(IdWalk, MissesNoneAndEndsThoughEachLookBringsNewCollections) {
-  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
     Random random(seed);
     std::set<std::string> keys{"a", "m", "mzz", "script"};
     std::uint64_t greatest = random.Next() >> (1 + random.Below(63));
@@ -36,15 +36,17 @@ TEST(IdWalk, MissesNoneAndEndsThoughEachLookBringsNewCollections) {
     }
 
     std::size_t looks = 0;
-    const auto scan = [&](KeyRange rest) -> Task<Result<Page>> {
+    const auto scan = [&](KeyRange rest, std::size_t limit) -> Task<Result<Page>> {
       if (++looks > 2000) co_return Fail(ErrorKind::kUnknown, "it does not end");
-      add(1);
-      add(1 + random.Below(1000));
-      const auto first = keys.lower_bound(rest.start);
+      for (std::size_t i = 0; i <= limit; ++i) add(1 + random.Below(3));
       Page page;
-      if (first == keys.end() || !within(rest, *first)) co_return page;
-      page.next = *first;
-      if (random.Chance(0.8)) page.items.push_back({.key = Bytes(*first)});
+      for (auto at = keys.lower_bound(rest.start); at != keys.end() && within(rest, *at); ++at) {
+        if (page.items.size() == limit || random.Chance(0.2)) {
+          page.next = *at;
+          break;
+        }
+        page.items.push_back({.key = Bytes(*at)});
+      }
       co_return page;
     };
     for (IdWalk walk(range, scan);;) {

@@ -170,5 +170,35 @@ TEST(SearchForOrphans, DoesNotRunAfterNewCollections) {
   EXPECT_GT(made, 4 * kAtOnce) << "there was no race";
 }
 
+// The search reads block by block, where the pool reads a slice in a few strides.
+TEST(SearchForOrphans, IsKeptShortEnoughForTheDeadline) {
+  constexpr Duration kShortInterval = 20s;
+  Rig rig({.cache_bytes = kMiB});
+  Stored& db = rig.Create({.interval = kShortInterval, .compression = Compression::kNone});
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (std::uint64_t id = 0; id < 800; ++id) {
+      const std::string key = std::to_string(id);
+      const std::string prefix = PrefixOf(CollectionId{id});
+      PutHead(transaction, key, CollectionId{id});
+      transaction.Put(1, prefix, Encode(Owner{0, key}), {});
+      for (int member = 0; member < 40; ++member) {
+        transaction.Put(1, prefix + std::to_string(member), Noise(rig.world.random(), 400), {});
+      }
+    }
+  }));
+  rig.Flush(db);
+  rig.host().disk().conditions().cache_hit_chance = 0;
+  rig.host().disk().conditions().latency = {12ms, 12ms};
+  rig.world.RunFor(4 * kShortInterval);
+  Duration oldest{};
+  for (Duration time{}; time < 3 * kShortInterval; time += 100ms) {
+    rig.world.RunFor(100ms);
+    const Instant now = rig.copy(db).Now();
+    oldest = std::max(oldest, now - PurgedThrough(db.manifest).value_or(now));
+  }
+  EXPECT_THAT(oldest, testing::AllOf(testing::Gt(kShortInterval / 2),
+                                     testing::Lt(kShortInterval + kShortInterval / 20 + 5s)));
+}
+
 }  // namespace
 }  // namespace neap::engine
