@@ -259,8 +259,7 @@ class Launch {
       node->started = process.started;
       started_.push_back(*node);
     }
-    return started_.size() == before ? Result<>()
-                                     : WriteClusterFile(ClusterFilePath(options_.dir), cluster_);
+    return started_.size() == before ? Result<>() : NoteStarted(cluster_, options_.dir);
   }
 
   Task<Result<>> Probe(const Node& node) {
@@ -348,7 +347,7 @@ Result<std::size_t> StopLocalCluster(const fs::path& dir) {
     return Fail(ErrorKind::kNotFound, "there is no cluster in {}", dir.native());
   }
   NEAP_LET(const os::Descriptor lock, TakeTurn(dir));
-  NEAP_LET(const ClusterFile cluster, ReadClusterFile(ClusterFilePath(dir)));
+  NEAP_LET(const ClusterFile cluster, ReadLocalCluster(dir));
   return Stop(cluster.nodes);
 }
 

@@ -1,10 +1,13 @@
 #include "cli/local/local_layout.h"
 
+#include <algorithm>
+
 #include "cli/serve/layout.h"
 #include "os/address.h"
 #include "os/credentials.h"
 #include "os/files.h"
 #include "os/limits.h"
+#include "os/presence.h"
 
 namespace neap::cli {
 namespace {
@@ -17,8 +20,22 @@ fs::path Beside(const ClusterFile::Node& node, const char* folder, const char* e
   return fs::path(node.dir).parent_path() / folder / (node.name + extension);
 }
 
+// It says which folder the nodes were started from. A rename keeps a folder's place.
+fs::path PlacePath(const fs::path& dir) { return dir / ".neap-place"; }
+std::string PlaceText(const fs::path& dir) { return fmt::format("{:016x}\n", os::PlaceOf(dir)); }
+
+bool WasStartedElsewhere(const ClusterFile::Node& node, const fs::path& dir) {
+  if (const Result<std::string> noted = os::ReadFile(PlacePath(dir)))
+    return *noted != PlaceText(dir);
+  // Versions up to 0.4 noted only the path.
+  const fs::path original = fs::path(node.dir).parent_path();
+  std::error_code unreadable;
+  return fs::exists(ClusterFilePath(original), unreadable) &&
+         !fs::equivalent(original, dir, unreadable);
+}
+
 Result<ClusterFile> ReadExisting(const LocalClusterOptions& options) {
-  NEAP_LET(ClusterFile cluster, ReadClusterFile(ClusterFilePath(options.dir)));
+  NEAP_LET(ClusterFile cluster, ReadLocalCluster(options.dir));
   if (cluster.nodes.empty() || cluster.nodes.front().dir.empty()) {
     return Fail(ErrorKind::kInvalid, "the cluster in {} was not made by `neap up`",
                 options.dir.native());
@@ -58,6 +75,17 @@ NodeConfig LocalConfig(const ClusterFile& cluster, const ClusterFile::Node& node
 fs::path ClusterFilePath(const fs::path& dir) { return dir / "cluster.json"; }
 fs::path ConfigPath(const ClusterFile::Node& node) { return Beside(node, "config", ".toml"); }
 fs::path LogPath(const ClusterFile::Node& node) { return Beside(node, "logs", ".log"); }
+
+Result<ClusterFile> ReadLocalCluster(const fs::path& dir) {
+  NEAP_LET(ClusterFile cluster, ReadClusterFile(ClusterFilePath(dir)));
+  const auto running = std::ranges::find_if(cluster.nodes, IsRunning);
+  if (running == cluster.nodes.end() || !WasStartedElsewhere(*running, dir)) return cluster;
+  return Fail(ErrorKind::kInvalid,
+              "{} is a copy, and has no nodes running. Its original was started from {}, and still "
+              "runs on the same ports: {} has pid {}",
+              dir.native(), fs::path(running->dir).parent_path().native(), running->name,
+              running->pid);
+}
 
 Result<ClusterFile> PlanLocalCluster(const LocalClusterOptions& options) {
   const bool exists = fs::exists(ClusterFilePath(options.dir));
@@ -115,6 +143,12 @@ Result<> WriteLocalFiles(const ClusterFile& cluster, const LocalClusterOptions& 
     if (node.role == kHost) ++hosts;
   }
   return {};
+}
+
+Result<> NoteStarted(const ClusterFile& cluster, const fs::path& dir) {
+  if (os::ReadFile(PlacePath(dir)).value_or("") != PlaceText(dir))
+    NEAP_TRY(os::WritePrivateFile(PlacePath(dir), PlaceText(dir)));
+  return WriteClusterFile(ClusterFilePath(dir), cluster);
 }
 
 }  // namespace neap::cli
