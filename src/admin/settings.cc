@@ -41,6 +41,9 @@ Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record)
     return Fail(ErrorKind::kNotFound, "'{}' has no column family named '{}'", record.name,
                 *change.family);
   }
+  // With its data it takes its source's TTLs, which would undo these.
+  if (record.origin && record.origin->source && record.config.in_sync.empty())
+    return NotYet("{} is a copy that has yet to get its data", record.name);
   settings.retention.resize(settings.families.size());
   for (std::size_t i = 0; i < settings.families.size(); ++i) {
     if (change.family.value_or(settings.families[i]) != settings.families[i]) continue;

@@ -43,6 +43,18 @@ void TakeOldExpiries(engine::Settings& copy, const engine::Settings& source) {
   }
 }
 
+// Nobody can have given the copy other TTLs yet: see ChangeFamilies in admin/settings.cc.
+void TakeTtls(engine::Settings& copy, const engine::Settings& source) {
+  for (std::size_t i = 0; i < source.families.size(); ++i) {
+    engine::Retention wanted = source.RetentionOf(source.families[i]);
+    const engine::Retention own = copy.RetentionOf(source.families[i]);
+    wanted.old_expiries = own.old_expiries;
+    if (wanted == own) continue;
+    copy.retention.resize(std::max(copy.retention.size(), i + 1));
+    copy.retention[i] = wanted;
+  }
+}
+
 // A database that is made from a template has a password of its own, and the phases of its name.
 // Those may be the template's too, and format 1 lists no templates. Only a clone's source is noted.
 Task<Result<bool>> IsClone(catalog::Catalog& catalog, const catalog::Database& copy,
@@ -136,6 +148,7 @@ Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, Db
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
   TakeOldExpiries(next.settings, original.settings);
+  TakeTtls(next.settings, original.settings);
   NEAP_CO_LET(const bool clone, co_await IsClone(catalog, copy, original));
   if (clone && !original.dropped) next.passwords = original.passwords;
   if (next.settings == copy.settings && next.passwords == copy.passwords) co_return {};

@@ -35,8 +35,8 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
                                     std::function<Task<Result<>>()> vet);
 
 // A manifest knows families by number. So a copy that has no data yet needs those of its source
-// first, as they are once the source has been exported. A clone needs its passwords of that
-// moment too. If the copy lacks either, this gives it them and fails.
+// first, as they are once the source has been exported. It needs their TTLs of that moment
+// too, and a clone its passwords. If the copy lacks any of these, this gives it them and fails.
 Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source);
 
 }  // namespace neap::host
