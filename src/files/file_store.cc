@@ -23,6 +23,11 @@ constexpr Duration kStuckCall = 5s;
 // Others are doubted again by the next fetch that meets them.
 constexpr std::size_t kMostRechecks = 64;
 
+Task<Result<Bytes>> ReadPastEnd(FileFolder& folder, StoredFile& file) {
+  NEAP_CO_LET(const auto descriptor, co_await folder.Descriptor(file));
+  co_return co_await descriptor->Read(file.size_bytes(), 1, io::Lane::kBulk);
+}
+
 }  // namespace
 
 FileStore::FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options)
@@ -199,7 +204,11 @@ Task<Result<>> FileStore::Check(FileRef file, FileInfo info, ErrandRef errand) {
     checksum.Add(chunk.view());
     verified_bytes_ += chunk.size();
   }
-  if (FileInfo{info.id, file->size_bytes(), checksum.value()} == info) co_return {};
+  if (FileInfo{info.id, file->size_bytes(), checksum.value()} == info) {
+    // The next start goes by its size on disk. A read that fails is no proof of more bytes.
+    const Result<Bytes> beyond = co_await ReadPastEnd(folder_, *file);
+    if (!beyond || beyond->empty()) co_return {};
+  }
   file->set_ruined();
   co_return Fail(ErrorKind::kDamaged, "{} does not match its checksum",
                  folder_.PathOf(file->db(), info.id));

@@ -15,11 +15,17 @@ namespace fs = std::filesystem;
 
 constexpr Duration kLookPause = 2s;
 
+// A link that leads nowhere is not, and nor is a file that can't be looked up.
+bool IsAbsent(const fs::path& file) {
+  std::error_code ignored;
+  return fs::symlink_status(file, ignored).type() == fs::file_type::not_found;
+}
+
 std::string TextOf(const fs::path& folder) {
   std::string text;
   for (const char* name : {kAuthorityFile, kCertificateFile, kKeyFile, kSecretFile,
                            kTenantsCertificateFile, kTenantsKeyFile}) {
-    text += ReadFile(folder / name).value_or("unreadable");
+    text += ReadFile(folder / name).value_or(IsAbsent(folder / name) ? "absent" : "unreadable");
   }
   return text;
 }
@@ -66,7 +72,7 @@ Result<Keyring::Keys> Keyring::Load(const fs::path& folder) {
   NEAP_LET(Tls members, Tls::Load(folder, kCertificateFile, kKeyFile));
   NEAP_TRY(members.CheckSignedByAuthority());
   std::optional<Tls> tenants;
-  if (std::error_code ignored; fs::exists(folder / kTenantsCertificateFile, ignored)) {
+  if (!IsAbsent(folder / kTenantsCertificateFile)) {
     NEAP_LET(tenants, Tls::Load(folder, kTenantsCertificateFile, kTenantsKeyFile));
   }
   return Keys{std::move(members), std::move(tenants), std::move(secrets)};

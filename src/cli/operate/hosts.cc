@@ -94,6 +94,15 @@ Task<Result<std::string>> Squeeze(admin::Cluster& cluster, std::vector<NodeName>
                         Count(squeezed, "database"));
 }
 
+// Empty if the drained host is known to have nothing left.
+std::string_view WhyNotErased(const Result<host::HostReport>& report, bool still_a_holder) {
+  if (!report) return "does not answer";
+  const auto works = [](const host::FolderReport& folder) { return folder.failure.empty(); };
+  if (report->has_unread_folder || !std::ranges::all_of(report->folders, works))
+    return "has a folder that it can't use";
+  return still_a_holder ? "has only just come back" : "";
+}
+
 Task<Result<Outcome>> Drain(admin::Cluster& cluster, const HostOptions& options) {
   NEAP_CO_LET(const std::vector<NodeName> hosts, Chosen(cluster, options));
   NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, hosts));
@@ -101,12 +110,15 @@ Task<Result<Outcome>> Drain(admin::Cluster& cluster, const HostOptions& options)
   NEAP_CO_TRY(co_await admin::DrainAll(cluster, hosts));
   Outcome outcome = Now(options.name + options.zone, "drained",
                         "It takes no replicas until `neap host undrain`.");
-  for (const auto& report : co_await cluster.CallAll(hosts, host::DescribeHost{})) {
-    const auto works = [](const host::FolderReport& folder) { return folder.failure.empty(); };
-    if (!report || (!report->has_unread_folder && std::ranges::all_of(report->folders, works)))
-      continue;
-    outcome.text += fmt::format(
-        "{} has a folder that it can't use. What lies there is not erased.\n", report->name);
+  outcome.json["not_erased"] = Json::array();
+  const auto reports = co_await cluster.CallAll(hosts, host::DescribeHost{});
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    NEAP_CO_LET(const auto held,
+                co_await cluster.Persevere([&] { return cluster.catalog().ListHeldBy(hosts[i]); }));
+    const std::string_view why = WhyNotErased(reports[i], !held.empty());
+    if (why.empty()) continue;
+    outcome.json["not_erased"].push_back(hosts[i]);
+    outcome.text += fmt::format("{} {}. What lies there is not erased.\n", hosts[i], why);
   }
   // Hosts that are full or down can bring that about too.
   NEAP_CO_LET(const std::size_t doubled, co_await admin::CountDoubled(cluster));
