@@ -40,6 +40,8 @@ class Etcd final : public io::Consensus {
 
   // These name a member by its peer address, and are safe to repeat.
   Task<Result<>> RemoveMember(Address peer);
+  // Removes any that has this name, and is not at `peer`.
+  Task<Result<>> RemoveNamesake(std::string name, Address peer);
   // Lets it join with an empty folder, under a new id. Returns all that are members then.
   struct Peer {
     Address address;

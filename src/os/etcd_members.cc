@@ -66,6 +66,15 @@ Task<Result<>> Etcd::RemoveMember(Address peer) {
   co_return {};
 }
 
+Task<Result<>> Etcd::RemoveNamesake(std::string name, Address peer) {
+  NEAP_CO_LET(const Json members, co_await ListMembers(gateway_));
+  for (const Json& member : members) {
+    if (Field(member, "name") == name && Field(member, "peerURLs") != UrlsOf(peer))
+      NEAP_CO_TRY(co_await Remove(gateway_, member));
+  }
+  co_return {};
+}
+
 Task<Result<std::vector<Etcd::Peer>>> Etcd::AdmitMember(Address peer) {
   NEAP_CO_LET(Json members, co_await ListMembers(gateway_));
   const auto own = std::ranges::find_if(

@@ -1,5 +1,6 @@
 // cli/serve/etcd_replace.cc: `neap etcd replace`, which gives a member of etcd another machine.
 #include <algorithm>
+#include <functional>
 
 #include "cli/commands.h"
 #include "cli/serve/layout.h"
@@ -26,10 +27,9 @@ struct ReplaceOptions {
   bool majority_lost = false;
 };
 
-Task<Result<>> Dismiss(os::Environment& environment, Address peer) {
-  io::Runtime& runtime = environment.runtime();
+Task<Result<>> Dismiss(io::Runtime& runtime, std::function<Task<Result<>>()> remove) {
   for (const Uptime end = runtime.Now() + kPatience;; co_await io::Sleep(runtime, kRetryPause)) {
-    Result<> removed = co_await environment.etcd().RemoveMember(peer);
+    Result<> removed = co_await remove();
     if (removed) co_return {};
     if (runtime.Now() >= end) {
       co_return Fail(removed.error().kind,
@@ -57,14 +57,16 @@ Result<> Replace(const ReplaceOptions& options) {
     return Fail(ErrorKind::kInvalid, "with fewer than three members, etcd can't spare one");
   }
   NEAP_TRY(CheckMachine(options.machine));
+  NEAP_LET(const ClusterFile before, ReadClusterFile(site.cluster_file()));
+  NEAP_LET(const auto environment, os::Environment::Open(before.access));
+  os::Runtime& runtime = environment->runtime();
   if (MachineOf(*member) != options.machine) {
     const Address old_peer = member->peer;
     const fs::path old_file = site.ConfigFile(*member);
     NEAP_TRY(MoveNode(cluster, *member, options.machine, options.port));
-    NEAP_LET(const ClusterFile before, ReadClusterFile(site.cluster_file()));
-    NEAP_LET(const auto environment, os::Environment::Open(before.access));
-    NEAP_TRY(environment->runtime().Run(options.majority_lost ? CheckLost(*environment)
-                                                              : Dismiss(*environment, old_peer)));
+    const auto remove = [&] { return environment->etcd().RemoveMember(old_peer); };
+    NEAP_TRY(
+        runtime.Run(options.majority_lost ? CheckLost(*environment) : Dismiss(runtime, remove)));
 
     // Until the site's own cluster file is written, a repeat does all of this again.
     NodeConfig moved = ConfigFor(cluster, *member, "");
@@ -77,6 +79,10 @@ Result<> Replace(const ReplaceOptions& options) {
     }
     NEAP_TRY(site.Write(cluster));
     fs::remove(old_file);
+  } else if (!options.majority_lost) {
+    // A run with --majority-lost may have moved it in the files alone.
+    NEAP_TRY(runtime.Run(Dismiss(
+        runtime, [&] { return environment->etcd().RemoveNamesake(member->name, member->peer); })));
   }
   if (options.majority_lost) {
     fmt::print(
