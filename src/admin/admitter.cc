@@ -193,24 +193,27 @@ const Database* Admitter::Existing(const std::string& name) const {
   return found == existing_.end() ? nullptr : &found->second;
 }
 
+Result<> Admitter::CheckNotReserved(const std::string& name) const {
+  if (!reserved_.contains(name) && !reserved_.contains(catalog::kEveryName)) return {};
+  return Fail(ErrorKind::kInvalid,
+              "the hosts {} a database named '{}' that the catalog lacks. Run `neap catalog "
+              "rebuild` first",
+              reserved_.contains(name) ? "have" : "may have", name);
+}
+
 Task<Result<Database>> Admitter::Admit(Database draft) {
-  if (reserved_.contains(draft.name) || reserved_.contains(catalog::kEveryName)) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "the hosts {} a database named '{}' that the catalog lacks. Run `neap catalog "
-                   "rebuild` first",
-                   reserved_.contains(draft.name) ? "have" : "may have", draft.name);
-  }
+  NEAP_CO_TRY(CheckNotReserved(draft.name));
+  NEAP_CO_TRY(co_await cluster_.Persevere(
+      [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
+  map_.SetNodes(cluster_.directory().nodes());  // Some may have been drained meanwhile.
   NEAP_CO_LET(const control::HostList hosts,
               control::PlaceNew(map_, cluster_.directory().settings().replicas,
                                 cluster_.runtime().random()));
   draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);
-  NEAP_CO_TRY(co_await cluster_.Persevere(
-      [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
   NEAP_CO_LET(auto outcome,
               co_await cluster_.Persevere([&] { return cluster_.catalog().Create(draft); }));
-  if (outcome.record.id != draft.id) co_return Taken(draft.name);
   co_return std::move(outcome.record);
 }
 

@@ -25,8 +25,10 @@ class Admitter {
 
   // The live database that has the name, or null.
   [[nodiscard]] const catalog::Database* Existing(const std::string& name) const;
-  // The draft has its id. Fails if a database that the catalog has lost may have its name, and
-  // waits while one that was dropped may still serve under it.
+  // Fails if a database that the catalog has lost may have the name.
+  [[nodiscard]] Result<> CheckNotReserved(const std::string& name) const;
+  // The draft has its id. Fails likewise, and waits while one that was dropped may still serve
+  // under its name. If another command has taken the name since Load, it returns that one's record.
   Task<Result<catalog::Database>> Admit(catalog::Database draft);
 
  private:

@@ -99,6 +99,7 @@ class Creation {
       if (existing != nullptr && !request_.if_not_exists && !IsUnfinished(*existing, Draft(name))) {
         co_return Taken(name);
       }
+      if (existing == nullptr) NEAP_CO_TRY(admitter_.CheckNotReserved(name));
     }
     NEAP_CO_TRY(co_await ForEach(request_.names.size(), kCreationsAtOnce,
                                  [&](std::size_t i) { return Add(request_.names[i]); }));
@@ -169,6 +170,11 @@ class Creation {
     draft.id = DbId{cluster_.runtime().random().Next()};
     draft.passwords = {password.hash};
     NEAP_CO_LET(Database record, co_await admitter_.Admit(draft));
+    if (record.id != draft.id) {
+      if (!request_.if_not_exists) co_return Taken(name);
+      created_.push_back({.record = std::move(record), .existed = true});
+      co_return {};
+    }
     created_.push_back(
         {.record = std::move(record), .generated_password = std::move(password.generated)});
     cluster_.Report(fmt::format("created {} of {}", created_.size(), request_.names.size()));
@@ -176,7 +182,7 @@ class Creation {
   }
 
   Task<Result<>> Await(Created& one) {
-    if (one.record.origin && one.record.origin == model_.origin) {
+    if (!one.existed && one.record.origin && one.record.origin == model_.origin) {
       // The run that was cut off may never have told anyone the password that it generated.
       NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
       const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
@@ -254,9 +260,10 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
     co_return Created{
         .record = *existing, .existed = !existing->origin, .resumed = existing->origin.has_value()};
   }
-  draft.id = DbId{cluster.runtime().random().Next()};
+  if (draft.id == DbId{}) draft.id = DbId{cluster.runtime().random().Next()};
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.NoteSource(draft.id, source); }));
-  NEAP_CO_LET(Database record, co_await admitter.Admit(std::move(draft)));
+  NEAP_CO_LET(Database record, co_await admitter.Admit(draft));
+  if (record.id != draft.id) co_return Taken(draft.name);
   co_return Created{std::move(record)};
 }
 

@@ -24,6 +24,12 @@ constexpr std::size_t kUpdatesAtOnce = 32;
 constexpr Duration kRestartTime = 10s;
 constexpr Duration kPingPause = 200ms;
 
+Result<> CheckOpen(const Cluster& cluster, const NodeName& host) {
+  NEAP_LET(const catalog::Node node, cluster.FindHost(host));
+  if (!node.draining) return {};
+  return Fail(ErrorKind::kInvalid, "{0} is drained. `neap host undrain {0}` ends that", host);
+}
+
 // A host that is only restarting is no reason to refuse.
 Task<Result<>> CheckUp(Cluster& cluster, const NodeName& host) {
   const Uptime deadline = cluster.runtime().Now() + std::min(kRestartTime, cluster.patience());
@@ -223,16 +229,13 @@ std::size_t CountZones(Cluster& cluster, const std::vector<NodeName>& hosts) {
 
 Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
   NEAP_CO_LET(const Database found, co_await cluster.Find(std::move(name)));
-  NEAP_CO_LET(const catalog::Node target, cluster.FindHost(host));
-  if (target.draining) {
-    co_return Fail(ErrorKind::kInvalid, "{} is drained. `neap host undrain {}` ends that", host,
-                   host);
-  }
+  NEAP_CO_TRY(CheckOpen(cluster, host));
   if (found.wanted.front() != host) NEAP_CO_TRY(co_await CheckUp(cluster, host));
   if (!IsMember(found, host)) NEAP_CO_TRY(co_await CheckFits(cluster, found, host));
 
   NEAP_CO_TRY(co_await cluster.Update(found.id, [&](Database& record) -> Result<> {
     NEAP_TRY(StillThere(record));
+    NEAP_TRY(CheckOpen(cluster, host));  // Again, after the waits.
     control::FleetMap map;
     map.SetNodes(cluster.nodes());
     map.Set(record);
@@ -304,6 +307,7 @@ Task<Result<>> CheckRemovable(Cluster& cluster, NodeName host) {
 
 Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
   NEAP_CO_TRY(co_await CheckRemovable(cluster, name));
+  std::vector<catalog::KnownFolder> clean;
   if (Result<catalog::Node> host = cluster.FindHost(name)) {
     const bool has_run = cluster.directory().Knows(name);
     // It is listed, and has never run or was not put back by a rebuild.
@@ -313,11 +317,13 @@ Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
       NEAP_CO_TRY(co_await cluster.Persevere([&] { return cluster.catalog().Register(*host); }));
     }
     NEAP_CO_TRY(co_await Empty(cluster, {name}, wiped));
-    if (has_run && wiped == Wiped::kNo)
-      NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteRemoval(cluster, name); }));
+    if (has_run && wiped == Wiped::kNo) {
+      NEAP_CO_LET(clean, co_await cluster.Persevere([&] { return NoteRemoval(cluster, name); }));
+    }
   }
   NEAP_CO_TRY(co_await cluster.Persevere(
       [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return ForgetClean(cluster, name, clean); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));
   if (wiped != Wiped::kNo)
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteWiped(cluster, name); }));

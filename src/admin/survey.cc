@@ -1,6 +1,7 @@
 #include "admin/survey.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/missed_orders.h"
 #include "admin/reach.h"
@@ -100,6 +101,18 @@ Task<Result<>> ReadCatalog(Cluster& cluster, Survey& survey, Views& views) {
   for (Database& record : records) {
     const DbId id = record.id;
     views[id] = {.record = std::move(record), .in_catalog = true};
+  }
+  co_return {};
+}
+
+// One that was created after the listing would pass for one that the catalog has lost.
+Task<Result<>> ReadNewcomers(Cluster& cluster, Views& views) {
+  if (std::ranges::all_of(views | std::views::values, &DatabaseView::in_catalog)) co_return {};
+  NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
+  for (Database& record : records) {
+    const auto view = views.find(record.id);
+    if (view != views.end() && !std::exchange(view->second.in_catalog, true))
+      view->second.record = std::move(record);
   }
   co_return {};
 }
@@ -205,6 +218,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
     return AskForReplicas(cluster, survey.hosts[i], views);
   });
+  if (survey.catalog) survey.catalog = co_await ReadNewcomers(cluster, views);
 
   std::set<NodeName> answered;
   std::set<NodeName> unsure;

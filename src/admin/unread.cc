@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "catalog/layout.h"
+
 namespace neap::admin {
 namespace {
 
 using catalog::FolderHistory;
+using catalog::KnownFolder;
 using enum purge::Unread::Why;
 
 void AddIfUnread(purge::Kinship& kinship, const NodeName& host,
@@ -20,6 +23,14 @@ void AddIfUncounted(purge::Kinship& kinship, const catalog::Database& record, co
       !Holds(record, host)) {
     kinship.AddUncounted(record.id, host);
   }
+}
+
+bool InUse(const KnownFolder& folder) { return folder.state == KnownFolder::State::kInUse; }
+
+// For a host that has no history, as if it last ran version 0.3.
+Task<Result<std::vector<catalog::FolderId>>> LastUsedFolders(Cluster& cluster, NodeName host) {
+  NEAP_CO_LET(const auto known, co_await catalog::ReadFolders(cluster.catalog().consensus(), host));
+  co_return known ? known->used : std::vector<catalog::FolderId>(1, catalog::kFurtherFolders);
 }
 
 template <class Change>
@@ -74,16 +85,33 @@ Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record,
   });
 }
 
-Task<Result<>> NoteRemoval(Cluster& cluster, NodeName host) {
+Task<Result<std::vector<KnownFolder>>> NoteRemoval(Cluster& cluster, NodeName host) {
+  std::vector<KnownFolder> clean;
   // An earlier run of the command has got past this.
-  if (cluster.directory().Removed(host)) co_return {};
+  if (cluster.directory().Removed(host)) co_return clean;
   const Result<host::HostReport> report = co_await cluster.Call(host, host::DescribeHost{});
   const bool read = report && !report->has_unread_folder;
-  co_return co_await EditHistory(cluster, host, [read](FolderHistory& history) {
+  NEAP_CO_LET(const auto last_used, co_await LastUsedFolders(cluster, host));
+  NEAP_CO_TRY(co_await EditHistory(cluster, host, [&](FolderHistory& history) {
     history.removed_unread = !read;
-    std::erase_if(history.folders, [read](const catalog::KnownFolder& folder) {
-      return read && folder.state == catalog::KnownFolder::State::kInUse;
-    });
+    if (read) std::ranges::copy_if(history.folders, std::back_inserter(clean), InUse);
+    if (read || std::ranges::any_of(history.folders, InUse)) return;
+    // Its next start clears `removed_unread`, and only these then show what it has not found.
+    for (const catalog::FolderId id : last_used) history.folders.push_back({id});
+  }));
+  co_return clean;
+}
+
+Task<Result<>> ForgetClean(Cluster& cluster, NodeName host, std::vector<KnownFolder> clean) {
+  if (clean.empty()) co_return {};
+  const std::string key = catalog::layout::NodeKey(host);
+  NEAP_CO_LET(const auto stored, co_await cluster.catalog().consensus().Get(key));
+  if (!stored) co_return {};
+  NEAP_CO_LET(const auto node,
+              catalog::layout::FromValue<std::optional<catalog::Node>>(key, *stored));
+  if (node && !node->removed) co_return {};  // It has rejoined.
+  co_return co_await EditHistory(cluster, host, [&](FolderHistory& history) {
+    for (const KnownFolder& folder : clean) std::erase(history.folders, folder);
   });
 }
 

@@ -12,9 +12,12 @@ Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship&
 // For a survey that asked no host: asks those that may once have held this one database.
 Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);
 
-// For a host that is about to be removed, and has no replica left. Its folders are forgotten if it
-// has just read them all. Otherwise purges go on naming it.
-Task<Result<>> NoteRemoval(Cluster& cluster, NodeName host);
+// For a host that is about to be removed, and has no replica left. Returns its folders if it has
+// just read them all. Otherwise purges go on naming it.
+Task<Result<std::vector<catalog::KnownFolder>>> NoteRemoval(Cluster& cluster, NodeName host);
+// Forgets those, once it has been removed. Until then they may yet be given replicas.
+Task<Result<>> ForgetClean(Cluster& cluster, NodeName host,
+                           std::vector<catalog::KnownFolder> clean);
 // Every folder that it ever had has been wiped.
 Task<Result<>> ForgetFolders(Cluster& cluster, NodeName host);
 

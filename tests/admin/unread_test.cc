@@ -1,5 +1,6 @@
 // A purge names the folders that once held its database, unless their hosts have just read them.
 #include "admin/sight.h"
+#include "catalog/layout.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -45,6 +46,17 @@ class UnreadTest : public LostCatalogTest {
   }
   void ForgetFormerHolders() {
     rig.Change([](catalog::Database& record) { record.former_holders.reset(); });
+  }
+  static std::string HistoryKey() {
+    return std::string(catalog::layout::kFolderHistories) + "host-2";
+  }
+  // As if it had last run version 0.3.
+  void RemoveWithNoHistory() {
+    ForgetFormerHolders();
+    MoveOffAndGoBack();
+    const std::string key = HistoryKey();
+    ASSERT_TRUE(world.consensus().Swap({key, world.consensus().Get(key)}, {{key, {}}}).applied);
+    rig.Must(RemoveNode(Operator(), "host-2", Wiped::kNo));
   }
   purge::Elsewhere Purge(const std::string& name = "acme") {
     return rig.Must(PurgeDatabase(Operator(), name, true)).elsewhere;
@@ -128,6 +140,36 @@ TEST_F(UnreadTest, AFormerHolderThatIsRemovedWhileSilentIsNamedUntilItIsWiped) {
   EXPECT_THAT(Named(), ElementsAre(HasSubstr("host-2 may once have held it, was removed")));
   rig.Must(RemoveNode(Operator(), "host-2", Wiped::kYes));
   EXPECT_THAT(Named(), IsEmpty());
+}
+
+TEST_F(UnreadTest, ARemovalForgetsNoFolderWhileItsHostIsListed) {
+  MoveOff();
+  rig.Must(Drain(Operator(), "host-2"));
+  const std::string key = HistoryKey();
+  const auto history = world.consensus().Get(key);
+  rig.desk().Spawn([](auto removal) -> Task<> {
+    (void)co_await removal;
+  }(RemoveNode(rig.admin(), "host-2", Wiped::kNo)));
+  ASSERT_TRUE(world.RunUntil([&] { return world.consensus().Get(key) != history; }));
+  rig.desk().LosePower();
+  world.RunFor(1s);
+  EXPECT_TRUE(Operator().directory().Removed("host-2"));
+}
+
+TEST_F(UnreadTest, AReplacementDoesNotClearTheNameOfAHostThatHadNoHistory) {
+  const std::string id = rig.Report(2).folders[0].id;
+  RemoveWithNoHistory();
+  StartOn({1});
+  EXPECT_THAT(Named(), ElementsAre(HasSubstr("host-2 no longer finds its data folder " + id)));
+  StartOn({1}, {host::ParseFolderId(id).value()});
+  EXPECT_THAT(Named(), IsEmpty());
+}
+
+TEST_F(UnreadTest, ButItsOwnFolderDoes) {
+  RemoveWithNoHistory();
+  StartOn({0});
+  EXPECT_THAT(Named(), IsEmpty());
+  EXPECT_THAT(rig.Search("secret-"), IsEmpty());
 }
 
 TEST_F(UnreadTest, AFolderThatAFormerHolderNoLongerFindsIsNamedUntilItIsGivenUp) {

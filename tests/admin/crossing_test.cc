@@ -1,0 +1,135 @@
+// A command that is held up, while another changes what it had read.
+#include "admin/sight.h"
+#include "catalog/layout.h"
+#include "tests/admin/lost_catalog.h"
+
+namespace neap::admin {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+class CrossingTest : public LostCatalogTest {
+ protected:
+  CrossingTest() { rig.Fill(0, 20, "first"); }
+
+  template <class T>
+  void Begin(Task<Result<T>> command) {
+    refusal.reset();
+    rig.desk().Spawn([](auto task, std::optional<std::string>& said) -> Task<> {
+      const Result<T> outcome = co_await task;
+      said = outcome ? "" : outcome.error().message;
+    }(std::move(command), refusal));
+  }
+  std::string Finish() {
+    EXPECT_TRUE(world.RunUntil([&] { return refusal.has_value(); }));
+    return refusal.value_or("it has not ended");
+  }
+  void FailNewFiles(double chance) {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).disk().conditions().failing_paths = "files/";
+      rig.machine(host).disk().conditions().write_error_chance = chance;
+    }
+  }
+  void HoldUpAClone() {
+    Begin(CloneDatabase(rig.admin(), "acme", "copy"));
+    const std::string key = catalog::layout::NameKey("copy");
+    ASSERT_TRUE(world.RunUntil([&] { return world.consensus().Get(key).has_value(); }));
+    FailNewFiles(1);
+  }
+  engine::Retention RetentionOfCopy() {
+    const engine::Settings settings = rig.Show("copy").record.settings;
+    return settings.RetentionOf(settings.families.front());
+  }
+
+  std::optional<std::string> refusal;
+  std::vector<Created> created;
+};
+
+TEST_F(CrossingTest, ACloneHasTheTtlsOfItsOwnMoment) {
+  rig.Change([](catalog::Database& record) { record.settings.retention = {{.default_ttl = 2s}}; });
+  HoldUpAClone();
+  rig.Change([](catalog::Database& record) { record.settings.retention = {{.max_ttl = 1h}}; });
+  FailNewFiles(0);
+  ASSERT_EQ(Finish(), "");
+  EXPECT_EQ(RetentionOfCopy(), engine::Retention{.max_ttl = 1h});
+}
+
+TEST_F(CrossingTest, ThoseDoNotUndoATtlThatTheCloneItselfWasGiven) {
+  HoldUpAClone();
+  rig.desk().LosePower();
+  rig.Reconnect();
+  Begin(ChangeDatabase(rig.admin(), "copy", {.max_ttl = 1h}));
+  world.RunFor(2s);
+  FailNewFiles(0);
+  ASSERT_EQ(Finish(), "");
+  world.RunFor(30s);
+  EXPECT_EQ(RetentionOfCopy().max_ttl, 1h);
+}
+
+TEST_F(CrossingTest, ADatabaseThatIsCreatedDuringASurveyIsNotCalledLost) {
+  std::optional<Survey> survey;
+  sim::Machine& other = world.AddMachine("other desk");
+  auto& slow = other.Start<admin::Cluster>(other.runtime(), other.network(), other.consensus(),
+                                           admin::Cluster::Options{});
+  // It is paused after each of its calls to the catalog in turn.
+  for (std::uint64_t calls = 1;; ++calls) {
+    const std::uint64_t until = other.consensus().calls() + calls;
+    survey.reset();
+    other.Spawn(
+        [](auto task, auto& into) -> Task<> { into = co_await task; }(SurveyFleet(slow), survey));
+    ASSERT_TRUE(world.RunUntil([&] { return survey || other.consensus().calls() >= until; }));
+    if (survey) break;
+    other.runtime().Pause();
+    world.RunFor(10ms);
+    ASSERT_EQ(Create({.names = {fmt::format("new-{}", calls)}}), "");
+    other.runtime().Resume();
+    ASSERT_TRUE(world.RunUntil([&] { return survey.has_value(); }));
+    EXPECT_EQ(CatalogTrouble(survey.value()), "") << calls;
+  }
+}
+
+TEST_F(CrossingTest, AMoveDoesNotLandOnAHostThatWasDrainedWhileItWaited) {
+  Kill({4});
+  Begin(MoveDatabase(rig.admin(), "acme", "host-4"));
+  world.RunFor(1s);
+  rig.Must(rig.admin().catalog().SetDraining("host-4", true));
+  rig.Start(4);
+  EXPECT_THAT(Finish(), HasSubstr("host-4 is drained"));
+}
+
+TEST_F(CrossingTest, NorDoesANewDatabase) {
+  for (const std::size_t host : {0, 1, 2})
+    rig.machine(host).consensus().conditions().reachable = false;
+  Begin(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(1s);
+  rig.desk().LosePower();
+  rig.Reconnect();
+  Begin(CreateDatabases(rig.admin(), {.names = {"acme"}}, created));
+  world.RunFor(2s);
+  ASSERT_TRUE(created.empty());
+  rig.Must(rig.admin().catalog().SetDraining("host-4", true));
+  for (const std::size_t host : {0, 1, 2})
+    rig.machine(host).consensus().conditions().reachable = true;
+  ASSERT_TRUE(world.RunUntil([&] { return !created.empty(); }));
+  EXPECT_THAT(created.front().record.wanted, Not(Contains("host-4")));
+  EXPECT_EQ(Finish(), "");
+}
+
+TEST_F(CrossingTest, IfNotExistsSkipsANameThatIsTakenMeanwhile) {
+  for (int round = 0; round < 10; ++round) {
+    const CreateRequest request{.names = {fmt::format("new-{}", round)}, .if_not_exists = true};
+    std::vector<Created> second;
+    created.clear();
+    Begin(CreateDatabases(rig.admin(), request, created));
+    const std::string second_refusal = Refusal(CreateDatabases(rig.admin(), request, second));
+    ASSERT_EQ(Finish() + second_refusal, "");
+    EXPECT_NE(created[0].existed, second[0].existed);
+    for (const Created& one : {created[0], second[0]})
+      EXPECT_EQ(one.existed, one.generated_password.empty());
+  }
+}
+
+}  // namespace
+}  // namespace neap::admin
