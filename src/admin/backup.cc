@@ -5,13 +5,13 @@
 #include "admin/admitter.h"
 #include "admin/backup_folder.h"
 #include "admin/backup_loss.h"
+#include "admin/backup_owner.h"
 #include "admin/clocks.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
 #include "admin/restore_password.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
-#include "base/checksum.h"
 #include "base/units.h"
 #include "catalog/backups.h"
 #include "catalog/password.h"
@@ -77,18 +77,20 @@ class Download {
 
   Task<Result<BackupSummary>> Run(const std::optional<BackupIndex>& earlier,
                                   const AskOperator& ask) {
-    NEAP_CO_LET(present_, co_await folder_.Prepare());
+    if (earlier) earlier_files_ = engine::Files(earlier->image.manifest);
     NEAP_CO_LET(const BackupIndex index, co_await cluster_.Persevere([&] { return Attempt(); }));
     // The last backup goes only for one that a restore would take.
     NEAP_CO_TRY(CheckRestorable(index));
     if (earlier) {
       const Result<> agreed = co_await CheckReplaceable(cluster_, folder_, *earlier, index, ask);
       // Or a scheduled backup that nobody looks after would fill the disk.
-      if (!agreed) (void)co_await folder_.Prune(*earlier);
+      if (!agreed) (void)co_await folder_.Prune(earlier_files_);
       NEAP_CO_TRY(agreed);
     }
+    // An heir takes the folder over only once it has something to put there.
+    if (earlier) NEAP_CO_TRY(co_await folder_.SetOwner(id_));
     NEAP_CO_TRY(co_await folder_.Commit(index));
-    NEAP_CO_TRY(co_await folder_.Prune(index));
+    NEAP_CO_TRY(co_await folder_.Prune(engine::Files(index.image.manifest)));
     co_return summary_;
   }
 
@@ -116,6 +118,7 @@ class Download {
                   static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
     {
       host::Borrower borrower(*channel, image);
+      NEAP_CO_TRY(co_await MakeRoom(files));
       for (const FileId file : present_) borrower.Have(file);
       NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
         return Copy(*channel, borrower, files[i]);
@@ -129,6 +132,16 @@ class Download {
       co_return NotYet("replacing damaged files of the last backup");
     }
     co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image), format};
+  }
+
+  // Attempts and runs that were cut off have left files, which rewrites may since have replaced.
+  Task<Result<>> MakeRoom(std::vector<FileInfo> needed) {
+    needed.insert(needed.end(), earlier_files_.begin(), earlier_files_.end());
+    NEAP_CO_TRY(co_await folder_.Prune(std::move(needed)));
+    NEAP_CO_LET(present_, co_await folder_.Prepare());
+    std::erase_if(sound_, [this](FileId file) { return !present_.contains(file); });
+    for (const FileId file : rotten_) present_.erase(file);
+    co_return {};
   }
 
   Task<Result<>> Copy(rpc::Channel& channel, host::Borrower& borrower, FileInfo file) {
@@ -146,7 +159,7 @@ class Download {
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
     borrower.Have(file.id);
-    present_.insert(file.id);
+    rotten_.erase(file.id);
     sound_.insert(file.id);
     ++summary_.copied_files;
     co_return {};
@@ -167,7 +180,7 @@ class Download {
     if (co_await folder_.Check(file)) {
       sound_.insert(file.id);
     } else {
-      present_.erase(file.id);
+      rotten_.insert(file.id);
     }
     co_return {};
   }
@@ -175,7 +188,9 @@ class Download {
   Cluster& cluster_;
   BackupFolder& folder_;
   DbId id_;
-  std::set<FileId> present_;
+  std::vector<FileInfo> earlier_files_;
+  std::set<FileId> present_;  // As the attempt began, less the rotten.
+  std::set<FileId> rotten_;
   std::set<FileId> sound_;
   Duration chunk_time_{};
   BackupSummary summary_;
@@ -263,31 +278,10 @@ class Upload {
   rpc::Handlers handlers_;
 };
 
-// Tells this backup from all others.
-std::uint64_t Fingerprint(const BackupIndex& index) { return Checksum(Encode(index)); }
-
-// Whether `record` may replace the backup. A name proves nothing, since it can be used again.
-Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
-                        std::optional<DbId> owner) {
-  if (owner == record.id) co_return true;
-  if (index.name != record.name) co_return false;
-  NEAP_CO_LET(const auto source,
-              co_await cluster.Persevere([&] { return cluster.catalog().SourceOf(record.id); }));
-  if (!owner) {
-    // Salts are random, so only a copy can share a password's hash, and it is made later.
-    co_return index.passwords == record.passwords &&
-        (!source || record.created < index.image.TimeOfDay());
-  }
-  // One that was restored from it, in the place of the dropped owner, carries on from there.
-  NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
-  co_return former && former->dropped&& source == Fingerprint(index);
-}
-
 // So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
-Task<Result<>> NoteDescent(Cluster& cluster, BackupFolder& folder, Database& draft,
+Task<Result<>> NoteDescent(Cluster& cluster, std::optional<DbId> owner, Database& draft,
                            catalog::Backup note) {
-  NEAP_CO_LET(const auto original,
-              co_await RecordOf(cluster, (co_await folder.ReadOwner()).value_or(std::nullopt)));
+  NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
   if (original) {
     draft.templates = original->templates;
   } else {
@@ -327,7 +321,7 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
                        earlier ? earlier->image.TimeOfDay() : cluster.runtime().WallTime()};
   const auto store_note = [&] { return NoteBackup(cluster.catalog().consensus(), note); };
   NEAP_CO_TRY(co_await cluster.Persevere(store_note));
-  NEAP_CO_TRY(co_await backup.SetOwner(record.id));
+  if (!earlier) NEAP_CO_TRY(co_await backup.SetOwner(record.id));
   Download download(cluster, backup, record.id);
   NEAP_CO_LET(const BackupSummary summary, co_await download.Run(earlier, ask));
   note.begun = summary.moment;
@@ -351,15 +345,18 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   NEAP_CO_TRY(CheckRestorable(*index));
   NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
                             "the backup's database"));
-  NEAP_CO_LET(const auto owner, password ? std::nullopt : co_await backup.ReadOwner());
-  RestorePassword chosen(cluster, name, owner, password);
+  const Result<std::optional<DbId>> found = co_await FindOwner(cluster, backup, *index);
+  if (!password) NEAP_CO_TRY(found);
+  const std::optional<DbId> owner = found.value_or(std::nullopt);
+  RestorePassword chosen(cluster, name, password ? std::nullopt : owner, password);
   NEAP_CO_LET(const Passwords passwords, co_await chosen.Today());
   Database draft{.name = std::move(name),
                  .settings = index->settings,
                  .passwords = passwords,
                  .origin = catalog::Origin{}};
-  NEAP_CO_LET(const auto original,
-              co_await RecordOf(cluster, (co_await backup.ReadOwner()).value_or(std::nullopt)));
+  NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
+  if (original && original->dropped && draft.name == index->name)
+    draft.id = MakeHeirId(*index, cluster.runtime().random());
   // Before format 4 the question is left to `upgrade --finish`, which may not wait for the record.
   bool asked = cluster.runtime().format() >= Format::kV4;
   NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, original, draft, ask));
@@ -371,7 +368,7 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   if (index->format < Format::kV3) index->image.clock.emplace();
   Upload upload(cluster, backup, std::move(index->image), chosen);
   NEAP_CO_TRY(co_await upload.Check());
-  NEAP_CO_TRY(co_await NoteDescent(cluster, backup, draft, std::move(note)));
+  NEAP_CO_TRY(co_await NoteDescent(cluster, owner, draft, std::move(note)));
   NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, draft, source));
   if (!asked && cluster.runtime().format() >= Format::kV4) {
     asked = true;

@@ -175,9 +175,9 @@ Task<Result<>> BackupFolder::Commit(const BackupIndex& index) {
   co_return co_await WriteSealed(kIndex, Encode(index));
 }
 
-Task<Result<>> BackupFolder::Prune(const BackupIndex& index) {
+Task<Result<>> BackupFolder::Prune(std::vector<FileInfo> kept) {
   NEAP_CO_LET(std::set<FileId> unnamed, co_await Prepare());
-  for (const FileInfo& file : engine::Files(index.image.manifest)) unnamed.erase(file.id);
+  for (const FileInfo& file : kept) unnamed.erase(file.id);
   for (const FileId file : unnamed) NEAP_CO_TRY(co_await disk_.Remove(PathOf(file)));
   co_return co_await disk_.SyncFolder(kFiles);
 }

@@ -51,8 +51,8 @@ class BackupFolder {
   Task<Result<>> Add(FileInfo file, ReadChunk read_chunk);
   // Durable on return.
   Task<Result<>> Commit(const BackupIndex& index);
-  // Removes the files that the folder's present index does not name.
-  Task<Result<>> Prune(const BackupIndex& index);
+  // Removes all other run files. `kept` has at least those that the present index names.
+  Task<Result<>> Prune(std::vector<FileInfo> kept);
 
  private:
   template <class Record>

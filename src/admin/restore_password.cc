@@ -41,7 +41,10 @@ Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<D
 }
 
 Task<Result<Passwords>> RestorePassword::Today() {
-  NEAP_CO_LET(const auto original, co_await RecordOf(cluster_, made_ ? std::nullopt : original_));
+  NEAP_CO_LET(auto original, co_await RecordOf(cluster_, made_ ? std::nullopt : original_));
+  // A backup that was cut off may have made the unfinished restore itself the owner.
+  if (original && original->origin == catalog::Origin{} && original->name == name_)
+    original.reset();
   if (original && !original->dropped) {
     from_ = PasswordFrom::kOriginal;
     inherited_ = true;
