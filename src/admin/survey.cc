@@ -115,6 +115,18 @@ Task<Result<catalog::Wholeness>> LearnHostsIfLost(Cluster& cluster) {
   co_return wholeness;
 }
 
+// One that was created after the listing would pass for one that the catalog has lost.
+Task<Result<>> ReadNewcomers(Cluster& cluster, Views& views) {
+  if (std::ranges::all_of(views | std::views::values, &DatabaseView::in_catalog)) co_return {};
+  NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
+  for (Database& record : records) {
+    const auto view = views.find(record.id);
+    if (view != views.end() && !std::exchange(view->second.in_catalog, true))
+      view->second.record = std::move(record);
+  }
+  co_return {};
+}
+
 void File(Survey& survey, DatabaseView view) {
   if (purge::Lingers(view.record)) {
     survey.databases.push_back(std::move(view));
@@ -229,6 +241,7 @@ Task<Survey> SurveyFleet(Cluster& cluster) {
   (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
     return AskForReplicas(cluster, survey.hosts[i], views);
   });
+  if (survey.catalog) survey.catalog = co_await ReadNewcomers(cluster, views);
 
   std::set<NodeName> answered;
   std::set<NodeName> unsure;
