@@ -456,6 +456,11 @@ Task<> Attempt::AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh
     co_return;
   }
   co_await sleepers_.GiveWay(obstacle, GivingWaySince() + most);
+  NoteGaveWay(began, afresh);
+}
+
+void Attempt::NoteGaveWay(Uptime began, bool afresh) {
+  series_.has_given_way = true;
   gave_way_for_ += context_.shared.runtime.Now() - began;
   barged_ = barged_ || afresh;
 }
@@ -463,10 +468,28 @@ Task<> Attempt::AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh
 Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, KeyUse use) {
   // It may write the key unread, and a push that comes before it is logged changes who goes first.
   if (meter_.Take(sizeof(KeyRead))) NoteRead(family, memtables_.Hash(key));
-  const auto obstacle = [&, hash = HashOf(family, key)] {
-    return sleepers_.lines().AheadAt(hash, use, GivingWaySince());
+  const KeyHash hash = HashOf(family, key);
+  const Duration most = PrecedenceOver(use);
+  const bool afresh = !series_.writes;
+  const auto push = [&] {
+    return sleepers_.ExpectsPush(hash) ? std::optional(Lines::Place{hash}) : std::nullopt;
   };
-  co_await AwaitWay(obstacle, PrecedenceOver(use), /*afresh=*/!series_.writes);
+  if (use.may_block && push()) {
+    series_.queued_at.reset();
+    series_.head_of_queue.reset();
+    co_await AwaitWay(push, most, afresh);
+  }
+  const auto obstacle = [&] { return sleepers_.lines().AheadAt(hash, use, GivingWaySince()); };
+  if (series_.hold == Hold::kNobody && series_.queued_at != hash &&
+      ((use.writes && sleepers_.HasQueue(hash)) || obstacle())) {
+    const Uptime began = context_.shared.runtime.Now();
+    if (began >= GivingWaySince() + most) co_return;
+    series_.queued_at = hash;
+    series_.head_of_queue.reset();
+    series_.head_of_queue = co_await sleepers_.Queue(hash, GivingWaySince() + most);
+    NoteGaveWay(began, afresh);
+  }
+  co_await AwaitWay(obstacle, most, afresh);
 }
 
 Task<> Attempt::GiveWayEverywhere(KeyUse use) {
@@ -659,6 +682,10 @@ void Attempt::TakeEffect() {
     const std::size_t own_bytes = writes_.size();
     traces_.AppendTo(writes_, hidden_family(), context_.journal.KeyNow());
     NoteNoNews(writes_.size() - own_bytes);
+  }
+  if (has_writes()) {
+    sleepers_.BeginEntry(
+        {visit_ ? std::optional(visit_->since) : std::nullopt, has_news(), next_push_});
   }
   if (!accesses_.wanted()) return;
   for (const KeyRead& read : key_reads_) accesses_.NoteKey(read.family, read.hash);

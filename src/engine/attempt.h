@@ -36,6 +36,8 @@ class Attempt final : public Transaction, public internal::Linked {
   struct Series {
     bool writes = false;
     std::optional<Uptime> giving_way_since;
+    std::optional<KeyHash> queued_at;
+    Semaphore::Permit head_of_queue;  // See Sleepers::Queue.
     bool has_given_way = false;
     Hold hold = Hold::kNobody;  // Of the present one.
   };
@@ -84,12 +86,16 @@ class Attempt final : public Transaction, public internal::Linked {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
-  [[nodiscard]] bool has_waiters() const override { return !sleepers_.lines().empty(); }
+  [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
   [[nodiscard]] bool has_ready_keys() const override { return sleepers_.lines().has_ready_keys(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {
-    return sleepers_.lines().Awaited(HashOf(family, key));
+    const KeyHash hash = HashOf(family, key);
+    return sleepers_.lines().Awaited(hash) || sleepers_.ExpectsPush(hash);
   }
   [[nodiscard]] bool MakesReady(FamilyIndex family, std::optional<std::string_view> key) override;
+  void ExpectPush(FamilyIndex family, std::string_view key) override {
+    next_push_ = HashOf(family, key);
+  }
   void NoteNoNews(std::size_t written_bytes) override { no_news_bytes_ += written_bytes; }
   Task<> GiveWay(FamilyIndex family, std::string_view key, KeyUse use) override;
   Task<> GiveWayEverywhere(KeyUse use) override;
@@ -141,7 +147,6 @@ class Attempt final : public Transaction, public internal::Linked {
   // Whether a blocked client has been woken since it gave way everywhere. Then it must start again.
   [[nodiscard]] bool MustGiveWayAgain();
   [[nodiscard]] const std::optional<Sleepers::Visit>& visit() const { return visit_; }
-  [[nodiscard]] bool has_news() const { return writes_.size() > no_news_bytes_; }
   // Call it as it is logged. Unless it is dated, each time to live that it has set then starts.
   void TakeEffect();
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
@@ -179,10 +184,12 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);
+  [[nodiscard]] bool has_news() const { return writes_.size() > no_news_bytes_; }
   [[nodiscard]] Uptime GivingWaySince();
   [[nodiscard]] bool MustGiveWay(Sleepers::Obstacle obstacle, Duration most);
   // With `afresh`, the transaction starts again if it has had to wait.
   Task<> AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh);
+  void NoteGaveWay(Uptime began, bool afresh);
   bool Admit(std::size_t key_bytes, std::size_t value_bytes);
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
@@ -240,6 +247,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Traces traces_;
   std::optional<KeyUse> sweep_;  // Covers all writes for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
+  std::optional<KeyHash> next_push_;
   std::optional<Lines::Place> looking_at_;  // If it is a blocked client's try.
   std::size_t counted_bytes_ = 0;           // Of its writes.
   std::set<KeyHash> made_ready_;            // By those, even if they were undone.

@@ -346,7 +346,6 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
 
 LogIndex Engine::Parts::Append(Attempt& attempt) {
   Journal& journal = context.journal;
-  sleepers.BeginEntry(attempt.visit(), attempt.has_news());
   const Bytes leftover = attempt.TakeLeftover();
   Bytes writes = attempt.TakeWrites();
   context.shared.counters.logged_bytes += writes.size();

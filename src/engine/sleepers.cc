@@ -15,12 +15,15 @@ constexpr Duration kStandby = 10ms;
 // What was of no use to one taker is seldom of use to the next, so this many then look at once.
 constexpr std::size_t kTakersAtOnce = 16;
 
+constexpr Duration kSweepPause = kPrecedence / 10;
+
 Lines::Place VigilOf(Instant since) { return {.since = since}; }
 
 // Those from `first` to `last`.
 void Wake(auto& places, Lines::Place first, Lines::Place last) {
-  for (auto at = places.lower_bound(first); at != places.end() && at->first <= last;
-       at = places.lower_bound(first)) {
+  for (auto at = places.lower_bound({first, Uptime::min()});
+       at != places.end() && at->first.first <= last;
+       at = places.lower_bound({first, Uptime::min()})) {
     at->second->Wake();
   }
 }
@@ -35,7 +38,9 @@ struct Sleepers::Sleeper {
   Sleeper& operator=(const Sleeper&) = delete;
   ~Sleeper() { Leave(); }
 
-  void Take(Lines::Place place) { taken.push_back(places.emplace(place, this)); }
+  void Take(Lines::Place place, Uptime until = {}) {
+    taken.push_back(places.emplace(std::pair(place, until), this));
+  }
   void Leave() {
     for (const auto place : std::exchange(taken, {})) places.erase(place);
   }
@@ -58,23 +63,23 @@ Task<> Sleepers::Await(const Vigil& vigil) {
   const Instant since = vigil.since;
   const Lines::Client* const client = lines_.Find(since);
   if (client == nullptr || client->keys != HashesOf(vigil.family, vigil.keys)) co_return;
-  // A put may leave a large stream's head as it was, so only its place tells what it has missed.
-  if (lines_.ReadyFor(since, client->keys).empty()) {
-    Wake(vigils_, VigilOf(since));  // Its host has given that one up.
-    awake_.erase(since);
-    Sleeper sleeper(runtime_, vigils_);
-    const absl::Cleanup if_cancelled = [&] {
-      if (!sleeper.taken.empty()) {
-        OnVisit({since});
-      } else {
-        ExpectBack(since);
-      }
-    };
-    sleeper.Take(VigilOf(since));
-    sleeper.WakeIn(vigil.most);
-    co_await sleeper.woken.Wait();
-  }
-  ExpectBack(since);
+  const std::vector<std::size_t> ready = lines_.ReadyFor(since, client->keys);
+  const auto has_turn = [&](std::size_t index) {
+    return client->role != Role::kTaker ||
+           lines_.YetToLook(client->keys[index], Role::kTaker, 1).front() == since;
+  };
+  if (std::ranges::any_of(ready, has_turn)) co_return ExpectBack(since);
+
+  Wake(vigils_, VigilOf(since));  // Its host has given that one up.
+  awake_.erase(since);
+  Sleeper sleeper(runtime_, vigils_);
+  const absl::Cleanup ending = [&] {
+    const bool cancelled = !sleeper.taken.empty();
+    cancelled ? OnVisit({since}) : ExpectBack(since);
+  };
+  sleeper.Take(VigilOf(since));
+  sleeper.WakeIn(vigil.most);
+  co_await sleeper.woken.Wait();
 }
 
 Task<> Sleepers::Listen(const Vigil& vigil) {
@@ -89,19 +94,36 @@ Task<> Sleepers::GiveWay(Obstacle obstacle, Uptime until) {
   while (runtime_.Now() < until) {
     const std::optional<Lines::Place> place = obstacle();
     if (!place) break;
-    sleeper.Take(*place);
+    sleeper.Take(*place, until);
     if (!sleeper.timer.pending()) sleeper.WakeIn(until - runtime_.Now());
     co_await sleeper.woken.Wait();
   }
 }
 
-void Sleepers::BeginEntry(const std::optional<Visit>& visit, bool news) {
-  news_ = news;
-  lines_.BeginEntry(visit ? std::optional(visit->since) : std::nullopt, runtime_.Now());
+Task<Semaphore::Permit> Sleepers::Queue(KeyHash key, Uptime until) {
+  const auto acquire = [&]() -> Task<Result<Semaphore::Permit>> {
+    SweepSoon();
+    co_return co_await queues_.try_emplace(key, 1).first->second.Acquire();
+  };
+  auto permit = co_await io::WithTimeout(runtime_, until - runtime_.Now(), acquire());
+  co_return std::move(permit).value_or(nullptr);
+}
+
+bool Sleepers::HasQueue(KeyHash key) const {
+  const auto queue = queues_.find(key);
+  return queue != queues_.end() && !queue->second.idle();
+}
+
+void Sleepers::BeginEntry(const Entry& entry) {
+  entry_ = entry;
+  lines_.BeginEntry(entry.served, runtime_.Now());
+  if (!entry.next_push) return;
+  expected_pushes_[*entry.next_push] = runtime_.Now();
+  SweepSoon();
 }
 
 void Sleepers::OnWrites(const Bytes& logged) {
-  if (lines_.empty() && listeners_.empty()) return;
+  if (!has_waiters() && listeners_.empty()) return;
   std::set<KeyHash> awaited;
   for (std::string_view writes = logged.view(); !writes.empty();) {
     const std::string_view from = writes;
@@ -109,9 +131,10 @@ void Sleepers::OnWrites(const Bytes& logged) {
     const KeyHash key = HashOf(write.family, write.entry.key);
     if (!write.entry.tombstone) WakeAll(listeners_, key);
     ForgetUnseen(write, key);
+    if (!entry_.served && key != entry_.next_push) StopExpectingPush(key);
     if (!lines_.Awaited(key)) continue;
     awaited.insert(key);
-    if (news_) lines_.OnWrite(write, key);
+    if (entry_.news) lines_.OnWrite(write, key);
     if (write.entry.expiry) {
       unseen_[key] = logged.Share(from.substr(0, from.size() - writes.size()));
     }
@@ -179,7 +202,7 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
 
   const std::vector<Instant> next = lines_.YetToLook(key, Role::kTaker, takers + 1);
   for (std::size_t i = 0; i < next.size(); ++i) {
-    const auto vigil = vigils_.find(VigilOf(next[i]));
+    const auto vigil = vigils_.find({VigilOf(next[i]), {}});
     if (vigil == vigils_.end()) continue;
     if (i < takers) {
       vigil->second->Wake();
@@ -190,9 +213,17 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
 }
 
 void Sleepers::ExpectBack(Instant since) {
-  if (lines_.Find(since) == nullptr || vigils_.contains(VigilOf(since))) return;
+  if (lines_.Find(since) == nullptr || vigils_.contains({VigilOf(since), {}})) return;
   awake_[since] = runtime_.Now();
-  if (!sweep_.pending()) sweep_.Set(kPrecedence, [this] { Sweep(); });
+  SweepSoon();
+}
+
+void Sleepers::StopExpectingPush(KeyHash key) {
+  if (expected_pushes_.erase(key) > 0) WakeAll(giving_way_, key);
+}
+
+void Sleepers::SweepSoon() {
+  if (!sweep_.pending()) sweep_.Set(kSweepPause, [this] { Sweep(); });
 }
 
 void Sleepers::Sweep() {
@@ -201,7 +232,11 @@ void Sleepers::Sweep() {
     if (runtime_.Now() - woken >= kPrecedence) lapsed.push_back(since);
   }
   for (const Instant since : lapsed) OnVisit({since});
-  if (!awake_.empty()) sweep_.Set(kPrecedence / 4, [this] { Sweep(); });
+  for (const auto& [key, since] : std::map(expected_pushes_)) {
+    if (runtime_.Now() - since >= kSweepPause) StopExpectingPush(key);
+  }
+  std::erase_if(queues_, [](const auto& each) { return each.second.idle(); });
+  if (!awake_.empty() || !expected_pushes_.empty() || !queues_.empty()) SweepSoon();
 }
 
 }  // namespace neap::engine

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/sync.h"
 #include "engine/lines.h"
 #include "io/runtime.h"
 
@@ -30,6 +31,14 @@ class Sleepers {
     Instant since;
     std::optional<Lines::Client> waits_on;
   };
+  // What is known of a log entry, beside its writes.
+  struct Entry {
+    std::optional<Instant> served;  // The client whose try it is.
+    bool news = true;               // If not, it has nothing for any blocked client.
+    // A pipeline of pushes is cut after each that serves a client. Clients that blocked again
+    // meanwhile would have it cut to its end, so they wait for the push that comes next.
+    std::optional<KeyHash> next_push;
+  };
   // Where a transaction must wait now, if anywhere.
   using Obstacle = absl::FunctionRef<std::optional<Lines::Place>()>;
 
@@ -46,27 +55,36 @@ class Sleepers {
   Task<> Listen(const Vigil& vigil);
   // Waits until there is no obstacle, or until that time.
   Task<> GiveWay(Obstacle obstacle, Uptime until);
+  // Transactions that give way at one key go on one at a time, so that none is passed again and
+  // again. This waits for the earlier ones. The permit is null if that time came first.
+  Task<Semaphore::Permit> Queue(KeyHash key, Uptime until);
+  [[nodiscard]] bool HasQueue(KeyHash key) const;
 
   // Call these in this order as a transaction takes effect: the first two if it has writes, and
-  // the last if it is a try. Writes without `news` have nothing for any blocked client.
-  void BeginEntry(const std::optional<Visit>& visit, bool news);
+  // the last if it is a try.
+  void BeginEntry(const Entry& entry);
   void OnWrites(const Bytes& logged);
   void OnVisit(const Visit& visit);
   // During a try, whose reads still hold: see Lines.
   void OnLooked(Lines::Place place);
 
   [[nodiscard]] const Lines& lines() const { return lines_; }
+  [[nodiscard]] bool has_waiters() const { return !lines_.empty() || !expected_pushes_.empty(); }
+  [[nodiscard]] bool ExpectsPush(KeyHash key) const { return expected_pushes_.contains(key); }
   // What was last put there, if it expires and some client has yet to see it.
   [[nodiscard]] std::optional<Value> Unseen(FamilyIndex family, std::string_view key) const;
 
  private:
   struct Sleeper;
-  using Places = std::multimap<Lines::Place, Sleeper*>;
+  // At one place, those whose time is up first are woken first.
+  using Places = std::multimap<std::pair<Lines::Place, Uptime>, Sleeper*>;
 
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
   void Review(KeyHash key, std::size_t takers);
   void ExpectBack(Instant since);
+  void StopExpectingPush(KeyHash key);
+  void SweepSoon();
   void Sweep();
 
   io::Runtime& runtime_;
@@ -76,7 +94,9 @@ class Sleepers {
   Places giving_way_;
   std::map<Instant, Uptime> awake_;  // The clients that keep no vigil, and since when.
   std::map<KeyHash, Bytes> unseen_;  // Encoded puts.
-  bool news_ = true;
+  std::map<KeyHash, Semaphore> queues_;
+  Entry entry_;
+  std::map<KeyHash, Uptime> expected_pushes_;  // And since when.
   Instant last_wait_{};
   io::Timer sweep_;
 };

@@ -92,6 +92,7 @@ enum class Role : std::uint8_t {
 // What a command may do to the keys at which it gives way to blocked clients.
 struct KeyUse {
   bool writes = true;
+  bool may_block = false;
   std::optional<FamilyIndex> only_family;  // For one that gives way everywhere.
 };
 
@@ -184,6 +185,8 @@ class Transaction {
                                         std::optional<std::string_view> /*key*/) {
     return false;
   }
+  // Its client's next transaction will begin with a push to that key: see Sleepers.
+  virtual void ExpectPush(FamilyIndex /*family*/, std::string_view /*key*/) {}
   // That many bytes of what it has written have nothing for any blocked client.
   virtual void NoteNoNews(std::size_t /*written_bytes*/) {}
   // These wait until the blocked clients have been served there, or a moment has passed.

@@ -172,19 +172,18 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
   }
   Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
   blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
-  std::size_t bytes = 0;
+  if (SizeBytes(keys) > kMaxAwaitedBytes || keys.size() > kMaxAwaitedKeys) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "ERR too many keys to wait for: the limits are {} KiB and {} keys",
+                   kMaxAwaitedBytes / kKiB, kMaxAwaitedKeys);
+  }
   for (const std::string_view key : keys) {
-    bytes += sizeof(WatchedKey) + key.size();
-    if (bytes > kMaxAwaitedBytes) {
-      co_return Fail(ErrorKind::kInvalid, "ERR too many keys to wait for: the limit is {} KiB",
-                     kMaxAwaitedBytes / kKiB);
-    }
     NEAP_CO_LET(const auto value, co_await call.Get(key));
     blocked.vigil.keys.emplace_back(key);
     blocked.digests.push_back(Digest(value));
   }
   call.reply.Rewind(call.reply_start);
-  call.footer_bytes += bytes;
+  call.footer_bytes += SizeBytes(keys) + (keys.size() * sizeof(WatchedKey));
   if (call.Fits(0)) call.footer.blocked = std::move(blocked);
   co_return {};
 }
@@ -202,7 +201,10 @@ Task<Result<>> AwaitChange(Call& call) {
     call.transaction.EndWait(vigil.since);
     co_return {};
   }
-  for (std::size_t i = 0; i < vigil.keys.size(); ++i) {
+  // A blocked client's places tell what it has missed, and whether that is for it. A subscriber has
+  // none.
+  const bool subscriber = vigil.family == call.transaction.hidden_family();
+  for (std::size_t i = 0; subscriber && i < vigil.keys.size(); ++i) {
     NEAP_CO_LET(const auto value, co_await call.transaction.Get(vigil.family, vigil.keys[i]));
     if (Digest(value) != seen.digests[i]) co_return {};
   }

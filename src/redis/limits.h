@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxTransactionCommands = 128 * kKiB;
 inline constexpr std::size_t kMaxWatchedKeys = 16 * kKiB;
 inline constexpr std::size_t kMaxWatchedBytes = 32 * kMiB;
 inline constexpr std::size_t kMaxAwaitedBytes = 128 * kKiB;
+inline constexpr std::size_t kMaxAwaitedKeys = 16 * kKiB;
 inline constexpr std::size_t kMaxKeysVisited = 1'000'000;
 inline constexpr std::size_t kMaxInlineBytes = 64 * kKiB;
 

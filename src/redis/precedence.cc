@@ -12,6 +12,7 @@ constexpr auto kSweeping =
 // These reach past the client's own family.
 constexpr auto kCrossing =
     std::to_array<std::string_view>({"flushall", "move", "copy", kKeyspaceStep});
+constexpr auto kPushes = std::to_array<std::string_view>({"lpush", "rpush", "zadd", "xadd"});
 // These change a stream, but give its readers nothing new.
 constexpr auto kBringNoNews = std::to_array<std::string_view>(
     {"xack", "xclaim", "xautoclaim", "xreadgroup", "xdel", "xtrim"});
@@ -22,7 +23,8 @@ bool IsAmong(std::span<const std::string_view> names, const Signature& signature
 
 // Where the signature can't tell, any argument may be one.
 KeyPositions PossibleKeys(const Signature& signature) {
-  const bool unknown = signature.keys == Keys::kNone || signature.name == "sort";
+  const bool unknown = signature.keys == Keys::kNone || signature.name == "sort" ||
+                       signature.name.ends_with("store");
   return unknown ? KeyPositions{1, -1, 1} : signature.key_positions();
 }
 
@@ -43,7 +45,10 @@ Task<bool> GiveWayAtKeys(Call& call, const Signature& signature, FamilyIndex fam
     call.meter.Spend(key.size());
     if (call.meter.MustRest()) co_await call.meter.Rest();
     if (!call.transaction.Awaited(family, key)) continue;
-    if (MustBeLeft(call, family, key)) co_return false;
+    if (MustBeLeft(call, family, key)) {
+      if (IsAmong(kPushes, signature)) call.transaction.ExpectPush(family, key);
+      co_return false;
+    }
     co_await call.transaction.GiveWay(family, key, use);
   }
   co_return true;
@@ -52,7 +57,7 @@ Task<bool> GiveWayAtKeys(Call& call, const Signature& signature, FamilyIndex fam
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
-  engine::KeyUse use{.writes = signature.access > Access::kRead};
+  engine::KeyUse use{.writes = signature.access > Access::kRead, .may_block = call.may_wait};
   const bool sweeps = IsAmong(kSweeping, signature);
   const bool crosses = IsAmong(kCrossing, signature);
   // A script need not name its keys. It gives way as it comes to them, but can't be left then.

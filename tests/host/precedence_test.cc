@@ -302,6 +302,41 @@ TEST_F(Precedence, AClientIsServedFromTheKeyThatWasPushedToFirst) {
   EXPECT_EQ(waiter.Receive(), "[first a]");
 }
 
+TEST_F(Precedence, ACommandGivesWayAtKeysAmongItsOptions) {
+  Block({"BZPOPMIN", "z", "1"});
+  Pipeline({{"ZADD", "z", "1", "a"}, {"ZUNIONSTORE", "copy", "1", "z"}});
+  EXPECT_EQ(client_.Do({"EXISTS", "copy"}), "0");
+}
+
+TEST_F(Precedence, WorkersThatBlockAgainDoNotCutAPipelineToItsEnd) {
+  cluster_.machine(3).network().conditions().latency = {2ms, 2ms};
+  const std::vector workers{&Connect(0), &Connect(0)};
+  for (Tenant* worker : workers) {
+    for (int job = 0; job < 100; ++job) worker->Send({"BRPOP", "l", "0"});
+  }
+  Tenant& producer = Connect(3);
+  const Duration began = world_.elapsed();
+  for (int job = 0; job < 100; ++job) producer.Send({"LPUSH", "l", "job"});
+  for (int job = 0; job < 100; ++job) producer.Receive();
+  EXPECT_LT(world_.elapsed() - began, 100ms);
+}
+
+TEST_F(Precedence, AConsumerIsToldThatItsGroupHasGone) {
+  Tenant& consumer = *BlockConsumers(1).front();
+  Pipeline({{"XGROUP", "DESTROY", "s", "g"}, {"XGROUP", "CREATE", "s", "g", "$"}});
+  EXPECT_EQ(consumer.Receive(),
+            "-NOGROUP the consumer group this client was blocked on no longer exists");
+}
+
+TEST_F(Precedence, OnlyNamesCountTowardsTheLimitOnAwaitedBytes) {
+  Command wait{"BLPOP"};
+  for (int key = 0; key < 8192; ++key) wait.push_back(fmt::format("{:016}", key));
+  wait.emplace_back("0.1");
+  EXPECT_EQ(Block(wait).Receive(), "(nil)");
+  wait[1] += "x";
+  EXPECT_THAT(Block(wait).Receive(), HasSubstr("too many keys to wait for"));
+}
+
 class ExpiredPush : public Precedence {
  protected:
   // The waiters' host sees nothing of it until it has expired.

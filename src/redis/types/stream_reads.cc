@@ -97,6 +97,13 @@ Task<Result<>> Reading::Read(std::size_t index) {
     if (call_.resumed && !stream.existed()) {
       co_return Refusal("UNBLOCKED the stream key no longer exists");
     }
+    if (call_.resumed) {
+      NEAP_CO_LET(const auto kept,
+                  co_await stream.Get<Stream::Group>(Shelf::Groups().KeyOf(*name)));
+      if (!kept) {
+        co_return Refusal("NOGROUP the consumer group this client was blocked on no longer exists");
+      }
+    }
     NEAP_CO_LET(const auto group,
                 co_await GetGroup(stream, key, *name, " in XREADGROUP with GROUP option"));
     if (after == "$") {
