@@ -35,6 +35,7 @@ class Attempt final : public Transaction, public internal::Linked {
   // What all the attempts at one transaction share.
   struct Series {
     bool writes = false;
+    bool upkeep = false;  // It answers no client, so a key that may have expired counts as alive.
     std::optional<Uptime> giving_way_since;
     std::optional<KeyHash> queued_at;
     Semaphore::Permit head_of_queue;  // See Sleepers::Queue.
@@ -47,7 +48,7 @@ class Attempt final : public Transaction, public internal::Linked {
           Census& census, Meter& meter, Series& series);
 
   [[nodiscard]] Instant now() const override {
-    time_use_.NoteTold();
+    time_use_.NoteTimeOfDay();
     return PeekTime();
   }
   [[nodiscard]] Instant PeekTime() const override { return now_ + std::min(lag_, Duration{}); }
@@ -124,6 +125,7 @@ class Attempt final : public Transaction, public internal::Linked {
     if (context_.shared.mend) context_.shared.mend(context_.db);
   }
   void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
+  [[nodiscard]] QueueWork* queue_work() override { return &queue_work_; }
 
   // Call it before a flushed memtable is forgotten.
   void OnFlushed(const Memtable& memtable) { outflushed_ = outflushed_ || OutdatedBy(memtable); }
@@ -152,6 +154,8 @@ class Attempt final : public Transaction, public internal::Linked {
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
   // it stores could not be kept.
   [[nodiscard]] Result<> CheckAlive() const;
+  // Its result is right if its request came by this time of day. Instant::max() if by any.
+  [[nodiscard]] Instant RightUntil() const;
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
 
@@ -159,6 +163,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
   [[nodiscard]] Bytes TakeWrites();
+  // For one of those. Its family's TTL has been applied, and must not be taken for its own.
+  void PutBack(FamilyIndex family, const table::Entry& entry) { Add(family, entry); }
   // What it has put back of a value from GetExpired, as an encoded write. A delete takes its place,
   // since a purge may count on the log to gain nothing that has expired.
   [[nodiscard]] Bytes TakeLeftover();
@@ -259,6 +265,7 @@ class Attempt final : public Transaction, public internal::Linked {
   std::string writes_;
   bool oversized_ = false;
   std::optional<bool> grows_;
+  QueueWork queue_work_;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
   std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.

@@ -233,6 +233,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   using enum Verdict::Step;
   Turn turn(context);
   Attempt::Series series{.writes = intent.writes,
+                         .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
   for (bool first = true;; first = false) {
     if (series.hold == Hold::kNobody) turn.Give();
@@ -283,6 +284,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
+    if (intent.right_until != nullptr) *intent.right_until = attempt.RightUntil();
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
@@ -350,6 +352,7 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
   Bytes writes = attempt.TakeWrites();
   context.shared.counters.logged_bytes += writes.size();
   throttle.Charge(writes.size());
+  quota.OnLogged(*attempt.queue_work());
   const LogIndex index = journal.Append(writes);
   if (attempt.Backdated()) context.backdated_index = index;
   attempt.meter().Logged(writes.size());
