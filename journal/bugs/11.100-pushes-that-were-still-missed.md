@@ -46,8 +46,8 @@ What is left of the list is kept in `Sleepers` for the next waiter, and the log 
 
 **What that left.** A null, if the primary changed or the waiter's place lapsed, and a flush also came before its next try.
 
-Now a transaction that puts a collection with under a minute to live also logs a trace (`engine/traces.h`): 15 bytes in the hidden family, under 32 bits of the key's hash, for two minutes.
-A try that finds nothing, has lost its place, and finds a trace from after its wait began gets `TRYAGAIN`. A longer life can be missed only by a host that was away for as long. That host knows it, and gives the error in place of the null.
+Now a transaction that puts a collection with under a minute to live also logs a trace (`engine/traces.h`): 16 bytes in the hidden family, under 32 bits of the key's hash, for two minutes.
+A try that finds nothing, has lost its place, and finds a trace from after its wait began gets `TRYAGAIN`: [21.80](21.80-errors-for-idle-workers.md) narrowed that. A longer life can be missed only by a host that was away for as long. That host knows it, and gives the error in place of the null.
 It can't know if its clocks stood still for all of that time. But its last try then comes that much too late by the database's time, so the primary gives the error.
 
 | option that lost | why |

@@ -22,8 +22,9 @@ That retired the lists of harmless and erasing commands, the count of entries th
 `BlockedModel` plays 2,000 random rounds of blocked clients, pipelines and blocks against a model. It found two mistakes in the first version of the rule:
 a client that had found nothing at one key waited for itself at the next, and a key lost its turn if one block emptied it and filled it again.
 
-Random rounds beside a real Redis 7.0.15 found two more: `ZUNIONSTORE` gave way only at its destination, and a consumer whose group had gone got the wrong text.
-One difference was left. Redis wakes nobody when `SORT ... STORE` puts a list over a key of another type, and Neap serves the list's waiter.
+Random rounds beside a real Redis 7.0.15 found three more. `ZUNIONSTORE` gave way only at its destination, a consumer whose group had gone got the wrong text,
+and a client that waited for its turn at one key slept on when an earlier one was put again.
+One difference was left. Redis wakes nobody when a command such as `SORT ... STORE` overwrites a key of another type, and Neap serves the new type's waiter.
 
 `Precedence` has a story for each bug. The simulation and the audit missed them because every one of these replies is linearizable.
 

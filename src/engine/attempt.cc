@@ -133,9 +133,6 @@ Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::
 
 Task<Result<bool>> Attempt::MayHaveMissed(FamilyIndex family, std::string_view key, Instant since) {
   if (sleepers_.lines().Find(since) != nullptr) co_return false;
-  const std::string name = Traces::KeyOf(family, key);
-  NEAP_CO_LET(const std::optional<Value> trace, co_await Get(hidden_family(), name));
-  if (!trace || !trace->expiry || !Traces::LeftSince(*trace->expiry, since, now_)) co_return false;
   NEAP_CO_LET(const std::optional<Value> value, co_await Get(family, key));
   co_return !value;
 }
@@ -457,7 +454,8 @@ Task<> Attempt::AwaitWay(Sleepers::Obstacle obstacle, Duration most, bool afresh
     barged_ = barged_ || began - began_ < kPrecedence;
     co_return;
   }
-  co_await sleepers_.GiveWay(obstacle, GivingWaySince() + most);
+  co_await sleepers_.GiveWay(obstacle, GivingWaySince() + most,
+                             looking_at_ ? std::optional(looking_at_->since) : std::nullopt);
   NoteGaveWay(began, afresh);
 }
 

@@ -204,12 +204,19 @@ std::optional<Lines::Place> Lines::AheadOf(Place place) const {
     return std::nullopt;
   }
   const Ready& own = ready_.at(place.key);
-  if (own.roles.at(client->role).next != place.since) return place;
-  std::vector<KeyHash> keys = client->keys;
-  if (client->destination) keys.push_back(*client->destination);
-  return FindFeeding(std::move(keys), [&own](KeyHash /*key*/, const Ready& ready) {
-    return ready.HoldsUp({.writes = false}) && ready.turn < own.turn;
-  });
+  std::optional<Place> ahead = place;
+  if (own.roles.at(client->role).next == place.since) {
+    std::vector<KeyHash> keys = client->keys;
+    if (client->destination) keys.push_back(*client->destination);
+    ahead = FindFeeding(std::move(keys), [&own](KeyHash /*key*/, const Ready& ready) {
+      return ready.HoldsUp({.writes = false}) && ready.turn < own.turn;
+    });
+  }
+  // If an earlier key of its own has been put again, it must go back to that.
+  const auto first_ready = [&] {
+    return client->keys[ReadyFor(place.since, client->keys).front()];
+  };
+  return ahead && first_ready() == place.key ? ahead : std::nullopt;
 }
 
 std::optional<Lines::Place> Lines::FindFeeding(

@@ -17,13 +17,13 @@ constexpr std::size_t kTakersAtOnce = 16;
 
 constexpr Duration kSweepPause = kPrecedence / 10;
 
-Lines::Place VigilOf(Instant since) { return {.since = since}; }
+// It stands for all of a client's places.
+Lines::Place AnyPlaceOf(Instant since) { return {.since = since}; }
 
 // Those from `first` to `last`.
 void Wake(auto& places, Lines::Place first, Lines::Place last) {
-  for (auto at = places.lower_bound({first, Uptime::min()});
-       at != places.end() && at->first.first <= last;
-       at = places.lower_bound({first, Uptime::min()})) {
+  for (auto at = places.lower_bound(first); at != places.end() && at->first <= last;
+       at = places.lower_bound(first)) {
     at->second->Wake();
   }
 }
@@ -38,9 +38,7 @@ struct Sleepers::Sleeper {
   Sleeper& operator=(const Sleeper&) = delete;
   ~Sleeper() { Leave(); }
 
-  void Take(Lines::Place place, Uptime until = {}) {
-    taken.push_back(places.emplace(std::pair(place, until), this));
-  }
+  void Take(Lines::Place place) { taken.push_back(places.emplace(place, this)); }
   void Leave() {
     for (const auto place : std::exchange(taken, {})) places.erase(place);
   }
@@ -70,14 +68,14 @@ Task<> Sleepers::Await(const Vigil& vigil) {
   };
   if (std::ranges::any_of(ready, has_turn)) co_return ExpectBack(since);
 
-  Wake(vigils_, VigilOf(since));  // Its host has given that one up.
+  Wake(vigils_, AnyPlaceOf(since));  // Its host has given that one up.
   awake_.erase(since);
   Sleeper sleeper(runtime_, vigils_);
   const absl::Cleanup ending = [&] {
     const bool cancelled = !sleeper.taken.empty();
     cancelled ? OnVisit({since}) : ExpectBack(since);
   };
-  sleeper.Take(VigilOf(since));
+  sleeper.Take(AnyPlaceOf(since));
   sleeper.WakeIn(vigil.most);
   co_await sleeper.woken.Wait();
 }
@@ -89,12 +87,13 @@ Task<> Sleepers::Listen(const Vigil& vigil) {
   co_await sleeper.woken.Wait();
 }
 
-Task<> Sleepers::GiveWay(Obstacle obstacle, Uptime until) {
+Task<> Sleepers::GiveWay(Obstacle obstacle, Uptime until, std::optional<Instant> client) {
   Sleeper sleeper(runtime_, giving_way_);
   while (runtime_.Now() < until) {
     const std::optional<Lines::Place> place = obstacle();
     if (!place) break;
-    sleeper.Take(*place, until);
+    sleeper.Take(*place);
+    if (client) sleeper.Take(AnyPlaceOf(*client));
     if (!sleeper.timer.pending()) sleeper.WakeIn(until - runtime_.Now());
     co_await sleeper.woken.Wait();
   }
@@ -143,7 +142,7 @@ void Sleepers::OnWrites(const Bytes& logged) {
     lines_.EndWrites(key);
     for (const Role role : {Role::kConsumer, Role::kReader}) {
       for (const Instant since : lines_.YetToLook(key, role, SIZE_MAX)) {
-        Wake(vigils_, VigilOf(since));
+        Wake(vigils_, AnyPlaceOf(since));
       }
     }
     Review(key, 1);
@@ -178,7 +177,7 @@ void Sleepers::OnVisit(const Visit& visit) {
   lines_.Leave(visit.since);
   awake_.erase(visit.since);
   // A forwarded vigil goes on though its client has hung up.
-  Wake(vigils_, VigilOf(visit.since));
+  Wake(vigils_, AnyPlaceOf(visit.since));
   if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on);
   ExpectBack(visit.since);
   for (const KeyHash key : ready) Review(key, visit.waits_on ? kTakersAtOnce : 1);
@@ -193,7 +192,7 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
   bool may_change = false;
   for (const Role role : {Role::kTaker, Role::kConsumer}) {
     for (const Instant first : lines_.YetToLook(key, role, 1)) {
-      Wake(giving_way_, {key, first});
+      Wake(giving_way_, AnyPlaceOf(first));
       may_change = true;
     }
   }
@@ -202,7 +201,7 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
 
   const std::vector<Instant> next = lines_.YetToLook(key, Role::kTaker, takers + 1);
   for (std::size_t i = 0; i < next.size(); ++i) {
-    const auto vigil = vigils_.find({VigilOf(next[i]), {}});
+    const auto vigil = vigils_.find(AnyPlaceOf(next[i]));
     if (vigil == vigils_.end()) continue;
     if (i < takers) {
       vigil->second->Wake();
@@ -213,7 +212,7 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
 }
 
 void Sleepers::ExpectBack(Instant since) {
-  if (lines_.Find(since) == nullptr || vigils_.contains({VigilOf(since), {}})) return;
+  if (lines_.Find(since) == nullptr || vigils_.contains(AnyPlaceOf(since))) return;
   awake_[since] = runtime_.Now();
   SweepSoon();
 }

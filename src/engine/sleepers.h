@@ -53,8 +53,8 @@ class Sleepers {
   Task<> Await(const Vigil& vigil);
   // For one that takes no turn.
   Task<> Listen(const Vigil& vigil);
-  // Waits until there is no obstacle, or until that time.
-  Task<> GiveWay(Obstacle obstacle, Uptime until);
+  // Waits until there is no obstacle, or until that time. `client` is whose try it is, if any's.
+  Task<> GiveWay(Obstacle obstacle, Uptime until, std::optional<Instant> client);
   // Transactions that give way at one key go on one at a time, so that none is passed again and
   // again. This waits for the earlier ones. The permit is null if that time came first.
   Task<Semaphore::Permit> Queue(KeyHash key, Uptime until);
@@ -76,8 +76,7 @@ class Sleepers {
 
  private:
   struct Sleeper;
-  // At one place, those whose time is up first are woken first.
-  using Places = std::multimap<std::pair<Lines::Place, Uptime>, Sleeper*>;
+  using Places = std::multimap<Lines::Place, Sleeper*>;
 
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
@@ -89,7 +88,7 @@ class Sleepers {
 
   io::Runtime& runtime_;
   Lines lines_;
-  Places vigils_;  // Each is at no key, since it is for all of its client's.
+  Places vigils_;
   Places listeners_;
   Places giving_way_;
   std::map<Instant, Uptime> awake_;  // The clients that keep no vigil, and since when.

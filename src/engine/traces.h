@@ -2,16 +2,16 @@
 //
 // Files drop what has expired. So a blocked client that has lost its place, through a failover or a
 // stall, could not otherwise tell such a push from none. A trace holds no key's name, but only
-// 32 bits of its hash.
+// 32 bits of its hash, and about how long the life was.
 #pragma once
 
-#include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "engine/transaction.h"
 #include "table/entry.h"
 
 namespace neap::engine {
@@ -25,18 +25,18 @@ class Traces {
   void NotePut(FamilyIndex family, const table::Entry& entry, Instant now) {
     if (entry.typed && entry.expiry) NoteExpiring(family, entry, now);
   }
-  [[nodiscard]] bool empty() const { return hashes_.empty(); }
+  [[nodiscard]] bool empty() const { return keys_.empty(); }
   // As it is logged.
   void AppendTo(std::string& writes, FamilyIndex hidden, Instant now);
 
-  [[nodiscard]] static std::string KeyOf(FamilyIndex family, std::string_view key);
-  // Whether the trace with this expiry may have been left during a wait.
-  [[nodiscard]] static bool LeftSince(table::Expiry expiry, Instant since, Instant now);
+  // Whether a collection may have been put at the key after that time, and have expired by now.
+  static Task<Result<bool>> MayHaveExpired(Transaction& transaction, FamilyIndex family,
+                                           std::string_view key, Instant after);
 
  private:
   void NoteExpiring(FamilyIndex family, const table::Entry& entry, Instant now);
 
-  std::set<std::uint32_t> hashes_;
+  std::set<std::string> keys_;
 };
 
 }  // namespace neap::engine

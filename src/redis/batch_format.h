@@ -24,6 +24,8 @@ struct WatchedKey {
 };
 
 struct Header {
+  static constexpr std::size_t kFieldsInV4 = 6;
+
   Protocol protocol = Protocol::kResp2;
   // The memory that the client's host has set aside for the replies.
   std::uint64_t room_bytes = 0;
@@ -33,6 +35,7 @@ struct Header {
   bool may_wait = false;  // Its one step may set Footer::blocked.
   // It has done so before, with this Vigil::since. Without `may_wait`, this is its last try.
   std::optional<Instant> resumed;
+  std::optional<Instant> looked;  // As in the Blocked of its last try.
 };
 
 // Execute fails with this if the first step, or the block, needs more room and could have it.
@@ -62,10 +65,13 @@ struct Bookmark {
 
 // What a command saw that found nothing to take. See redis/blocking.h.
 struct Blocked {
+  static constexpr std::size_t kFieldsInV4 = 3;
+
   engine::Vigil vigil;
   std::vector<std::uint64_t> digests;  // Of its keys' values.
   // They replace the command's last arguments in its next try.
   std::vector<std::string> last_words;
+  std::optional<Instant> looked;  // By the database's time.
 };
 
 struct Footer {

@@ -35,6 +35,14 @@ std::size_t KeptBytes(const Blocked& blocked, Args words) {
   return bytes;
 }
 
+Task<Result<bool>> MayHaveMissed(Call& call, std::string_view key) {
+  NEAP_CO_LET(const bool unwatched,
+              co_await call.transaction.MayHaveMissed(call.family, key, *call.resumed));
+  if (!unwatched) co_return false;
+  co_return co_await engine::Traces::MayHaveExpired(call.transaction, call.family, key,
+                                                    call.looked.value_or(*call.resumed));
+}
+
 Task<Result<>> AwaitHangUp(Session& session) {
   co_await session.pipe.AwaitHangUp();
   session.quitting = true;
@@ -74,7 +82,10 @@ Task<> Wait::Answer(Access access, Args args) {
     was_away = was_away || runtime_.Now() - tried > kLongestAbsence;
     tried = runtime_.Now();
     Header header{.may_wait = !seen_ || was_away || runtime_.Now() < deadline_};
-    if (seen_) header.resumed = seen_->vigil.since;
+    if (seen_) {
+      header.resumed = seen_->vigil.since;
+      header.looked = seen_->looked;
+    }
     std::optional<Footer> footer =
         co_await RunAlone(session_, std::move(header), seen_.has_value());
     if (!footer) co_return;
@@ -155,8 +166,7 @@ Result<Duration> ToTimeout(std::string_view text, const TimeUnit& unit) {
 
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
   for (const std::string_view key : call.resumed ? keys : Args{}) {
-    NEAP_CO_LET(const bool missed,
-                co_await call.transaction.MayHaveMissed(call.family, key, *call.resumed));
+    NEAP_CO_LET(const bool missed, co_await MayHaveMissed(call, key));
     if (missed) co_return Refusal(kMayHaveMissed);
   }
   if (!call.may_wait) {
@@ -172,6 +182,7 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
   }
   Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
   blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
+  if (call.transaction.format() >= Format::kV5) blocked.looked = call.transaction.PeekTime();
   if (SizeBytes(keys) > kMaxAwaitedBytes || keys.size() > kMaxAwaitedKeys) {
     co_return Fail(ErrorKind::kInvalid,
                    "ERR too many keys to wait for: the limits are {} KiB and {} keys",

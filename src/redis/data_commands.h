@@ -97,6 +97,7 @@ struct Call {
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
   std::size_t written_before = 0;
   std::optional<Instant> resumed;  // See Header.
+  std::optional<Instant> looked;   // Likewise.
   bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
   bool past_limit = false;   // The command met a limit that Redis lacks.

@@ -88,6 +88,7 @@ class Model {
   }
   std::optional<std::string> Serve(const Waiter& waiter, const std::string& key) {
     const std::deque<std::string>& value = values_[key];
+    if ((waiter.name == "BZPOPMIN") != (key[0] == 'z')) return std::nullopt;
     if (waiter.name == "BLMOVE") return Move(key, waiter.destination);
     if (waiter.name == "BLPOP") return Array(Command{key, Pop(key)});
     if (waiter.name == "BZPOPMIN") return Array(Command{key, Pop(key), "0"});
@@ -175,7 +176,10 @@ class Round {
     if (type == 'l' && random_.Below(2) == 0) return {"BLMOVE", {DrawKey(type)}, DrawKey(type)};
     Command keys;
     for (std::uint64_t left = 1 + random_.Below(3); left > 0; --left) {
-      if (const auto key = DrawKey(type); std::ranges::count(keys, key) == 0) keys.push_back(key);
+      // One may wait at a key that is then given another type.
+      const char other = type == 's' ? type : DrawType();
+      const std::string key = DrawKey(other == 's' ? type : other);
+      if (std::ranges::count(keys, key) == 0) keys.push_back(key);
     }
     if (type == 'z') return {"BZPOPMIN", keys};
     if (type == 's') return {random_.Below(3) == 0 ? "XREAD" : "XREADGROUP", keys};
@@ -228,7 +232,7 @@ class Round {
   Cluster& cluster_;
   sim::Machine& laptop_;
   Random& random_;
-  std::string_view types_ = std::array{"l", "l", "l", "z", "s", "llzs"}[random_.Below(6)];
+  std::string_view types_ = std::array{"l", "l", "l", "z", "s", "llz", "llzs"}[random_.Below(7)];
   Model model_;
   std::list<Tenant> clients_;
   int elements_ = 0;

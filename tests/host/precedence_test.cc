@@ -467,6 +467,20 @@ TEST_F(ExpiredPush, AndSoItIsAfterAFailover) {
   EXPECT_EQ(later.Receive(), "(nil)");
 }
 
+TEST_F(ExpiredPush, ButNotIfItHasLookedSinceOrTheLifeIsNotOver) {
+  for (const auto& [life, pause] : {std::pair<std::string, Duration>{"1", 3s}, {"45", 0s}}) {
+    Tenant& first = Block({"BLPOP", "k", "0"});
+    Tenant& idle = Block({"BLPOP", "k", "6"});
+    Pipeline({{"MULTI"}, {"RPUSH", "k", "a"}, {"EXPIRE", "k", life}, {"EXEC"}});
+    ASSERT_EQ(first.Receive(), "[k a]");
+    world_.RunFor(pause);
+    cluster_.machine(3).runtime().Pause();
+    world_.RunFor(2800ms);
+    Resume();
+    EXPECT_EQ(idle.Receive(), "(nil)") << life;
+  }
+}
+
 TEST_F(ExpiredPush, OrIfItsHostWasAwayForAllOfALongerLife) {
   Tenant& waiter = Block({"BLPOP", "k", "135"});
   cluster_.machine(3).runtime().Pause();
