@@ -30,6 +30,9 @@ Reading Estimate::Hear(Uptime now, const Reading& own, std::span<const Reading> 
   const auto behind = std::bind_front(&Estimate::Behind, this);
   const bool outvoted = std::ranges::count_if(peers, behind) + (behind(own) ? 1 : 0) >= 2;
   const Reading heard = Compare(own, peers);
+  split_ = peers.size() == 1 && Behind(own) == Behind(peers[0]) &&
+           abs(own.latest - peers[0].latest) > kSlack;
+  known_ = known_ || !split_;
   earliest_ = outvoted ? heard.earliest : std::max(earliest_, heard.earliest);
   return {earliest_, std::max(earliest_, heard.latest)};
 }

@@ -22,6 +22,9 @@ class Estimate {
 
   // The true time lies between the two that it returns. The first may fall, if two clocks do.
   Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
+  // Whether one clock has run ahead of the only other since the time was last known. Its owner may
+  // have stepped, or the other's have stood still.
+  [[nodiscard]] bool contested() const { return known_ && split_; }
 
  private:
   [[nodiscard]] bool Behind(const Reading& clock) const;
@@ -29,6 +32,8 @@ class Estimate {
 
   Instant earliest_;
   Uptime reckoned_;
+  bool split_ = false;  // Two clocks were last heard, and nothing decided between them.
+  bool known_ = false;  // That has not always been so.
 };
 
 }  // namespace neap::clock

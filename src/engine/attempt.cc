@@ -40,6 +40,10 @@ constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
 // its end.
 constexpr Duration kUnnoticedLag = 100ms;
 
+Duration MostLag(const Journal& journal) {
+  return journal.time_contested() ? kUnnoticedLag : kMostLag;
+}
+
 Task<> PayForOrdering(Meter& meter) {
   meter.Spend(100 * kOperationCost);
   if (meter.ShouldRest()) co_await meter.Rest();
@@ -64,6 +68,7 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       log_time_(context.journal.Now()),
       now_(context.journal.KeyTime(log_time_)),
       lag_(context.journal.Lag()),
+      most_lag_(MostLag(context.journal)),
       began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
   meter_.Begin();
@@ -625,7 +630,8 @@ void Attempt::TakeEffect() {
 void Attempt::RestartLives() {
   if (!time_use_.has_lives() || Age() <= kOneMoment || time_use_.Dated()) return;
   const Instant now = context_.journal.KeyNow();
-  const Duration delay = now + std::min(context_.journal.Lag(), kMostLag) - (now_ + lag_);
+  const Duration delay =
+      now + std::min(context_.journal.Lag(), MostLag(context_.journal)) - (now_ + lag_);
   if (delay <= 0s) return;
   Rare<"engine: times to live were started again">();
   time_use_.PutOffLives(writes_, std::chrono::ceil<std::chrono::milliseconds>(delay));

@@ -57,6 +57,7 @@ class Attempt final : public Transaction, public internal::Linked {
     from_life_start ? time_use_.NoteLife(expiry) : time_use_.NoteFixed(expiry);
   }
   [[nodiscard]] Duration Lag() const override { return std::max(lag_, Duration{}); }
+  [[nodiscard]] bool LagsTooFar() const override { return lag_ > most_lag_; }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family).has_ttl();
   }
@@ -222,6 +223,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Instant log_time_;
   Instant now_;   // The keys' time.
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
+  Duration most_lag_;
   Expiry first_put_to_expire_ = Expiry::max();
   Uptime began_;
   std::optional<Accesses::Writer> writer_;

@@ -29,6 +29,8 @@ class Journal {
   // How far the last KeyNow() may be behind the truth. It is positive only while the replicas'
   // clocks disagree, and negative after they have been set back.
   [[nodiscard]] virtual Duration Lag() { return {}; }
+  // Whether that is because one of two clocks has run ahead. See clock::Estimate::contested.
+  [[nodiscard]] virtual bool time_contested() const { return false; }
   // The last entry's time and place. Nothing may be seen to expire later than logged_key_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;

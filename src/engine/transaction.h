@@ -112,6 +112,7 @@ class Transaction {
   [[nodiscard]] virtual Instant log_time() const { return now(); }
   // How far now() may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
+  [[nodiscard]] virtual bool LagsTooFar() const { return Lag() > kMostLag; }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }
   // The same for an expiry that is given to NoteExpiry, and used for nothing else.
@@ -233,7 +234,7 @@ class Transaction {
  private:
   [[nodiscard]] Result<Expiry> LifeStartAt(Instant time) const {
     const Duration lag = Lag();
-    if (lag > kMostLag) return ClocksDiffer("set a time to live", lag);
+    if (LagsTooFar()) return ClocksDiffer("set a time to live", lag);
     return std::chrono::floor<std::chrono::milliseconds>(time) +
            std::chrono::ceil<std::chrono::milliseconds>(lag);
   }

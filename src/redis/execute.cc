@@ -144,7 +144,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
 
 Task<Result<>> TellTime(Call& call) {
   const Duration lag = call.transaction.Lag();
-  if (lag > engine::kMostLag) co_return engine::ClocksDiffer("tell the time", lag);
+  if (call.transaction.LagsTooFar()) co_return engine::ClocksDiffer("tell the time", lag);
   call.reply.Bulks(TimeWords(call.transaction.now() + lag));
   co_return {};
 }

@@ -37,7 +37,8 @@ class PrimaryClock {
   // The engine must outlive this.
   void Start(engine::Engine& engine);
 
-  // See engine::Journal for these three.
+  // See engine::Journal for these four.
+  [[nodiscard]] bool contested() const { return estimate_.contested(); }
   [[nodiscard]] Instant Now();
   [[nodiscard]] Duration lag() const { return lag_; }
   [[nodiscard]] Instant KeyTime(Instant time) const;

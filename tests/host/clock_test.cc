@@ -60,6 +60,32 @@ TEST_P(TwoClocks, OneThatIsFarSlowShortensNoLife) {
   ExpectWholeLife(100ms);
 }
 
+TEST_P(TwoClocks, OneThatRunsAheadLengthensNoLife) {
+  Upset(0s);
+  world_.RunFor(5s);
+  ASSERT_EQ(Do({"SET", "lasting", "v", "EX", "100"}), "OK");
+  cluster_.machine(wrong_).runtime().SetClockError(30s);
+  world_.RunFor(5s);
+  EXPECT_THAT(Do({"SET", "k", "v", "EX", "1"}), HasSubstr("TRYAGAIN cannot set"));
+  EXPECT_THAT(Do({"TIME"}), HasSubstr("TRYAGAIN cannot tell the time"));
+  EXPECT_EQ(Do({"GET", "lasting"}), "v");
+  cluster_.machine(wrong_).runtime().SetClockError(0s);
+  world_.RunFor(3s);
+  ExpectWholeLife(100ms);
+}
+
+TEST(Clocks, TwoThatDifferAreJudgedByAMachineThatHasNoReplica) {
+  for (const std::size_t wrong : {0, 1}) {
+    Cluster cluster(4);
+    cluster.machine(2).Kill();
+    cluster.world().RunFor(20s);
+    cluster.machine(wrong).runtime().SetClockError(24h);
+    cluster.world().RunFor(20s);
+    ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "100"}), "OK");
+    EXPECT_EQ(cluster.Do(0, {"TTL", "k"}), "100");
+  }
+}
+
 // A host has such a link once it has asked every host for a database.
 TEST_P(TwoClocks, OneThatIsAYearFastDoesNotSecondItselfOverALinkToItself) {
   ASSERT_EQ(Do({"SET", "k", "v", "EX", "100000"}), "OK");

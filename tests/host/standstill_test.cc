@@ -97,6 +97,8 @@ class Standstill : public testing::Test, protected Scene {
     for (const std::size_t host : hosts) runtime(host).Resume();
     Judge();
     for (int i = 0; i < 30; ++i, world.RunFor(100ms)) AskAndJudge();
+    for (const std::size_t host : hosts) runtime(host).SetClockError(0s);
+    world.RunFor(3s);
     EXPECT_EQ(AskAndJudge(), 2);
     ExpectWholeLocks();
   }
@@ -163,6 +165,16 @@ TEST_F(Standstill, NorByABackupThatStoodStillTooAndWasPutRight) {
   Prepare(1s);
   runtime(0).PauseWithClocks(/*wall_too=*/true);
   runtime(1).PauseWithClocks();
+  world.RunFor(5s);
+  WakeAndExpectRightAnswers({0, 1});
+}
+
+// It reads just what it would if its own clock had stepped, and none had stood still.
+TEST_F(Standstill, NorByOneThatStoodStillTooAndIsNot) {
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).PauseWithClocks();
+  runtime(1).PauseWithClocks(/*wall_too=*/true);
   world.RunFor(5s);
   WakeAndExpectRightAnswers({0, 1});
 }

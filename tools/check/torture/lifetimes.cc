@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kLookGap = 200ms;
-constexpr Duration kMostEarly = 200ms;  // As docs/promises.md says.
+constexpr Duration kMostError = 200ms;  // As docs/promises.md says.
 constexpr Duration kStandstill = 1s;
 
 }  // namespace
@@ -39,6 +39,9 @@ Task<Result<>> Lifetimes::WatchOne(Tenant tenant) {
   NEAP_CO_LET(const redis::Reply set,
               co_await client.Call({"SET", key, "v", "PX", life_ms}, kPatience));
   if (set.kind == redis::Reply::Kind::kError) co_return {};
+  NEAP_CO_LET(const redis::Reply stored, co_await client.Call({"PEXPIRETIME", key}, kPatience));
+  const bool dated = stored.kind == redis::Reply::Kind::kInteger && stored.integer > 0;
+  const Instant stored_end = dated ? Instant(stored.integer * 1ms) : Instant::max();
 
   struct Sighting {
     std::optional<std::uint64_t> epoch;
@@ -47,14 +50,19 @@ Task<Result<>> Lifetimes::WatchOne(Tenant tenant) {
   } last;
   for (; world.elapsed() < ends + kPatience; co_await io::Sleep(runtime, kLookGap)) {
     const Duration asked = world.elapsed();
+    const Duration past_its_end = world.WallTime() - stored_end;
     const std::optional<std::uint64_t> epoch = Epoch(tenant.id);
     NEAP_CO_LET(const redis::Reply reply, co_await client.Call({"PTTL", key}, kPatience));
     if (reply.kind != redis::Reply::Kind::kInteger) continue;
     const Duration left = std::max<std::int64_t>(reply.integer, 0) * 1ms;
-    if (world.elapsed() + left < ends - kMostEarly) {
+    if (world.elapsed() + left < ends - kMostError) {
       verdict_ =
           Fail(ErrorKind::kDamaged, "a time to live was cut short\n{} of {} ends {:.3f} s early",
                key, tenant.name, ToSeconds(ends - world.elapsed() - left));
+    }
+    if (reply.integer >= 0 && past_its_end > kMostError) {
+      verdict_ = Fail(ErrorKind::kDamaged, "a key was served after its end\n{} of {}, by {:.3f} s",
+                      key, tenant.name, ToSeconds(past_its_end));
     }
     if (left == 0s || !verdict_) break;
     if (!epoch || last.epoch != Epoch(tenant.id) || left != last.left) {

@@ -11,7 +11,7 @@ class Lifetimes {
 
   void Start() { scope_.Spawn(Run()); }
   void Stop() { scope_.Cancel(); }
-  // Fails once a time to live has been cut short, or has stood still under one primary.
+  // Fails once a time to live has been cut short or outlived, or has stood still under one primary.
   [[nodiscard]] Result<> verdict() const { return verdict_; }
 
  private:

@@ -204,6 +204,13 @@ void Nemesis::Pause(Node& host) {
       wrong_clock_ = nullptr;
     });
   }
+  // Machines on one hypervisor stand still together.
+  if (!persistent_ && !alone_ && random_.Chance(0.2)) {
+    for (Node* other : cluster_.hosts()) other->machine.runtime().PauseWithClocks();
+    Inflict("every host is paused with its boot clock", [this] {
+      for (Node* other : cluster_.hosts()) other->machine.runtime().Resume();
+    });
+  }
   // As a virtual machine takes no packets, its peers' come last when it wakes.
   if (!persistent_ && random_.Chance(0.5)) CutFromHosts(host);
 }
