@@ -153,22 +153,6 @@ std::string NotDone(const Error& error) {
   return fmt::format("{} {}", passing ? "TRYAGAIN" : "ERR", error.message);
 }
 
-// RQ needs some address.
-std::string DescribeClient(const Session& session) {
-  const Profile& profile = session.profile;
-  return fmt::format("id={} addr=?:0 name={} db={} user={} resp={}\n", session.seat.id(),
-                     profile.name, profile.family, session.tenant->name(),
-                     profile.protocol == Protocol::kResp3 ? 3 : 2);
-}
-
-std::string DescribeClients(const Commons& commons, DbId db) {
-  std::string lines;
-  if (const auto found = commons.present.find(db); found != commons.present.end()) {
-    for (const auto& [id, session] : found->second.sessions) lines += DescribeClient(*session);
-  }
-  return lines;
-}
-
 Session::~Session() { LogOut(); }
 
 std::optional<Access> Session::Batchable(Args args) const {
@@ -283,6 +267,8 @@ Task<> Session::Handle(Args args) {
     co_await Run(*this, *command, args);
   } else if (!block && (DataCommands().Find(args[0])->flags & DataCommand::kWaits) != 0) {
     co_await RunBlocking(*this, signature->access, args);
+  } else if (block && signature->name == "evalsha") {
+    co_await QueueScriptCall(*this, args);
   } else if (SizeBytes(args) >= kGradualBytes) {
     co_await AddGradually(signature->access, args);
   } else {
@@ -327,6 +313,7 @@ void Session::LogOut() {
   Discard();
   UnsubscribeFromAll(*this);
   tenant.reset();
+  sent_scripts = {};
   intake.reset();
   seat.Leave();
 }
