@@ -33,7 +33,7 @@ So writes ask for a heartbeat too, beside their commit. A read of that moment is
 Waiting for the heartbeat first would spare it that, but cost every write a round trip.
 
 Seed 3100255 then cut a life short by 0.86 s: with one replica away, the primary's reckoning from its time since boot decided between two clocks, and was a second behind.
-It now forgets that reckoning's upper bound.
+It was made to forget that reckoning's upper bound. [A rule that needs no detection](bugs/20.15-clocks-that-stood-still.md) has since replaced both.
 
 **Forwarded writes.** After `outcome unknown` a write must not be logged. The primary checked a window by its own clock, so one that stood still logged the write after the tenant's next.
 

@@ -17,10 +17,13 @@ The first guess was a heartbeat that had waited out a cut, as in 11.16. No round
 
 The test is `ALife.IsNotDrawnOutByBeginningJustAfterHostsWereAlone`. Without the fix its key lives 1.05 s too long.
 
-## 12.81, which is open
+## 12.81
 
-A paused host can compare nothing, so the same happens for 2 s after a pause, if only two machines' clocks can be heard. A life is then too long by the drift during the pause, and never too short.
+A paused host can compare nothing, so the same happened for 2 s after a pause, if only two machines' clocks could be heard. A life was then too long by the drift during the pause, and never too short.
 It takes a time since boot that runs fast against the same machine's wall clock. Linux slews the two together, so only the simulation has shown it.
 
-A fix would hold back a command that starts a life until the doubt has ended. `PrimaryClock::Unsettled` holds back every command, for which 2 s is too long.
-`ALife.IsNotDrawnOutByClocksThatDriftedApartInAPause` is expected to fail.
+**Fix.** `OwnClock` believes a step back at once if drift since its last reading explains it. A step forward is doubted as before, so nothing expires early.
+Two clocks that are slow one after the other no longer shorten a life either, since [only fresh readings confirm its start](20.15-clocks-that-stood-still.md).
+Holding commands back until the doubt has ended works too, but stops the database for over 2 s.
+
+**Test.** `ALife.IsNotDrawnOutByClocksThatDriftedApartInAPause`, with the drift on the primary and on its backup.

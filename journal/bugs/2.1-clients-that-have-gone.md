@@ -21,3 +21,6 @@ until it is sent one reply.
 
 **What I missed at first.** A frozen backup delays a commit that then succeeds, and the writes behind it still ran. From the client's host
 that wait looks like a tenant's own. So after any slow answer the host sends its reply first, and drops the rest only if that brings a reset.
+
+**15.80: clocks that stood still.** The simulation, on a commit that was not released, ran an abandoned `DEL` after a pause that the time since boot had not counted. A leap of the wall clock now counts as a stall.
+If that stood still too, a peer's clock shows the leap, and a write that has to be sent again then checks on its client. The test is `DepartedClients.NorDoesOneWhoseClocksStoodStill`.

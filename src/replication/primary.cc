@@ -138,11 +138,11 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     const LogIndex before = last().index;
     request.begun = true;
     const Result<LogIndex> ran = co_await engine_.Transact(intent, body);
-    // Any other refusal may rest on data that a later primary has changed.
+    // Any other refusal may rest on data that a later primary has changed, or will not have.
     if (!ran && ran.error().kind == ErrorKind::kUnavailable) co_return Failure(ran.error());
-    const LogIndex awaited = ran.value_or(0);
+    const LogIndex awaited = ran.value_or(last().index);
     request.executed = true;
-    request.logged = intent.writes && awaited > before;
+    request.logged = ran && intent.writes && awaited > before;
     const Instant life_start = KeyTime(logged_time()) + Lag();
     const bool postdated =
         request.logged && Lag() > clock::kTolerance && premise.until <= life_start + clock::kLeeway;
