@@ -143,16 +143,16 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     const LogIndex awaited = ran.value_or(last().index);
     request.executed = true;
     request.logged = ran && intent.writes && awaited > before;
-    const Instant life_start = KeyTime(logged_time()) + Lag();
-    const bool postdated =
-        request.logged && Lag() > clock::kTolerance && premise.until <= life_start + clock::kLeeway;
+    const Instant assumed = Lag() > clock::kTolerance ? KeyNow() + Lag() : Instant{};
+    const bool postdated = premise.until <= assumed + clock::kLeeway;
 
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
     bool timely = !mark || confirmations_.BorneOut(*mark, premise);
     if (!timely) timely = co_await confirmations_.AskClocks(*mark, premise, request.logged);
     while (store_.history().committed() < awaited) co_await committed_.Wait();
-    // Slow heartbeats put a life's start off, and may have become quick since.
-    if (timely && postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(life_start));
+    // Slow heartbeats put off a life's start, or the time that is told, and may have become quick
+    // since.
+    if (timely && postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(assumed));
     if (timely) co_return ran.map([](LogIndex /*awaited*/) {});
 
     // It may have met a key that had expired, or begun a life too early.

@@ -151,7 +151,7 @@ Duration PrimaryClock::WaitFor(Instant time) {
     clocks.push_back(link->sample().clock.latest + (now - link->sample().answered));
   }
   std::ranges::sort(clocks, std::greater());
-  const Duration left = time - clock::kLeeway - clocks[clocks.size() > 2 ? 1 : 0];
+  const Duration left = time - clocks[clocks.size() > 2 ? 1 : 0];
   return std::clamp(left, Duration::zero(), kClockPatience);
 }
 

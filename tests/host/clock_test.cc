@@ -278,6 +278,24 @@ TEST_F(ALife, ThatBeginsAsADelayEndsHasBegunByItsReply) {
   }
 }
 
+TEST(Clocks, TheTimeThatIsToldAsADelayEndsHasComeByItsReply) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  sim::Machine& outside = world.AddMachine("outside");
+  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
+  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", 5s)));
+  for (int phase = 0; phase < 6; ++phase) {
+    cluster.machine(0).network().conditions().latency = {600ms, 600ms};
+    world.RunFor(2s + phase * 50ms);
+    cluster.machine(0).network().conditions() = {};
+    client.Send({"EVAL_RO", "local t = redis.call('TIME') return t[1] * 1000 + t[2] / 1000", "0"});
+    const Instant told(world.Run(client.Receive(5s)).value().integer * 1ms);
+    EXPECT_LT(abs(told - world.WallTime()), 1s);
+    EXPECT_LE((told - world.WallTime()) / 1ms, 0);
+    world.RunFor(10s);
+  }
+}
+
 TEST_F(ALife, IsNoLongerThanWasSetWhileClocksAgree) {
   for (int i = 0; i < 30; ++i) {
     world_.RunFor(11s + 10ms);

@@ -1,5 +1,6 @@
 // Keys end on time, though machines were paused with their clocks standing still.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <memory>
 
@@ -222,6 +223,52 @@ TEST_F(Standstill, NorOfLinksThatAreAlwaysSlowAndUneven) {
   Prepare(10s);
   for (int i = 0; i < 200; ++i) ASSERT_EQ(AskAndJudge(), 2) << i;
   ExpectWholeLocks();
+}
+
+TEST_F(Standstill, NorOfADistantBackupAsTheNearOneGoes) {
+  cluster.machine(2).network().conditions().latency = {60ms, 60ms};
+  runtime(2).SetClockError(75ms);  // It reads as if heartbeats took that long to reach it.
+  world.RunFor(10s);
+  Prepare(10s);
+  runtime(1).Pause();
+  EXPECT_EQ(AskAndJudge(), 2);
+}
+
+TEST_F(Standstill, ShouldNotBeSuspectedOfAClockThatHasBeenOutvoted) {
+  runtime(1).SetClockError(1h);
+  world.RunFor(4s);
+  Prepare(30min);
+  LoseABackup();
+  const int answered = AskAndJudge();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.71", "bug 21.71");
+}
+
+TEST_F(Standstill, ShouldLetNoWriteReviveAKeyThatEndedInIt) {
+  sim::Machine& outside = world.AddMachine("writer");
+  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
+  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", kLimit)));
+  Prepare(100ms);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(700ms);
+  client.Send({"PERSIST", "session"});
+  world.RunFor(1ms);
+  runtime(0).Resume();
+  world.RunFor(3s);
+  const std::string found = cluster.Do(0, {"EXISTS", "session"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "0") << "bug 21.72", "bug 21.72");
+}
+
+TEST_F(Standstill, ShouldBeRuledOutWithoutASlowHostThatHasSteppedAside) {
+  runtime(1).SetClockError(3s);
+  for (int i = 0; i < 300; ++i, world.RunFor(100ms)) {
+    if (i == 100) SetLatency(2, 200ms);
+    AwaitService();
+  }
+  ASSERT_THAT(cluster.InSync(), testing::Not(testing::Contains("host-2")));
+  const Duration asked = world.elapsed();
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "100"}), "OK");
+  const Duration took = world.elapsed() - asked;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took / 1ms, 100) << "bug 21.73", "bug 21.73");
 }
 
 // In each round any hosts stand still, at most one wall clock is wrong, and backups have faults.
