@@ -60,6 +60,32 @@ TEST_P(TwoClocks, OneThatIsFarSlowShortensNoLife) {
   ExpectWholeLife(100ms);
 }
 
+TEST_P(TwoClocks, OneThatRunsAheadLengthensNoLife) {
+  Upset(0s);
+  world_.RunFor(5s);
+  ASSERT_EQ(Do({"SET", "lasting", "v", "EX", "100"}), "OK");
+  cluster_.machine(wrong_).runtime().SetClockError(30s);
+  world_.RunFor(5s);
+  EXPECT_THAT(Do({"SET", "k", "v", "EX", "1"}), HasSubstr("TRYAGAIN cannot set"));
+  EXPECT_THAT(Do({"TIME"}), HasSubstr("TRYAGAIN cannot tell the time"));
+  EXPECT_EQ(Do({"GET", "lasting"}), "v");
+  cluster_.machine(wrong_).runtime().SetClockError(0s);
+  world_.RunFor(3s);
+  ExpectWholeLife(100ms);
+}
+
+TEST(Clocks, TwoThatDifferAreJudgedByAMachineThatHasNoReplica) {
+  for (const std::size_t wrong : {0, 1}) {
+    Cluster cluster(4);
+    cluster.machine(2).Kill();
+    cluster.world().RunFor(20s);
+    cluster.machine(wrong).runtime().SetClockError(24h);
+    cluster.world().RunFor(20s);
+    ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "100"}), "OK");
+    EXPECT_EQ(cluster.Do(0, {"TTL", "k"}), "100");
+  }
+}
+
 // A host has such a link once it has asked every host for a database.
 TEST_P(TwoClocks, OneThatIsAYearFastDoesNotSecondItselfOverALinkToItself) {
   ASSERT_EQ(Do({"SET", "k", "v", "EX", "100000"}), "OK");
@@ -249,6 +275,24 @@ TEST_F(ALife, ThatBeginsAsADelayEndsHasBegunByItsReply) {
     ASSERT_EQ(world_.Run(client.Receive(5s))->text, "OK");
     EXPECT_LE(std::stoll(cluster_.Do(0, {"PTTL", "k"})), (kLife + 100ms) / 1ms);
     world_.RunFor(10s);
+  }
+}
+
+TEST(Clocks, TheTimeThatIsToldAsADelayEndsHasComeByItsReply) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  sim::Machine& outside = world.AddMachine("outside");
+  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
+  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", 5s)));
+  for (int phase = 0; phase < 6; ++phase) {
+    cluster.machine(0).network().conditions().latency = {600ms, 600ms};
+    world.RunFor(2s + phase * 50ms);
+    cluster.machine(0).network().conditions() = {};
+    client.Send({"EVAL_RO", "local t = redis.call('TIME') return t[1] * 1000 + t[2] / 1000", "0"});
+    const Instant told(world.Run(client.Receive(5s)).value().integer * 1ms);
+    EXPECT_LT(abs(told - world.WallTime()), 1s);
+    EXPECT_LE((told - world.WallTime()) / 1ms, 0);
+    world.RunFor(10s);
   }
 }
 
