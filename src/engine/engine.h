@@ -25,6 +25,8 @@ namespace neap::engine {
 class Fence {
  public:
   [[nodiscard]] virtual Result<> Pass() = 0;
+  // It has passed, and its writes are the next to be logged. See Attempt::RightUntil.
+  virtual void OnLogging(Instant /*right_until*/) {}
 
  protected:
   ~Fence() = default;

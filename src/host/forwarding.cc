@@ -23,6 +23,16 @@ Result<> ForwardFence::Pass() {
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");
 }
 
+void ForwardFence::OnLogging(Instant right_until) {
+  if (request_ == 0) return;
+  replication::Receipt receipt{request_};
+  if (result_->size() <= replication::Receipts::kMostResultBytes) {
+    receipt.result = Bytes(std::string(*result_));
+  }
+  if (right_until != Instant::max()) receipt.right_until = right_until;
+  replicas_.Find(db_)->store().receipts().Expect(std::move(receipt));
+}
+
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);
   const Uptime renewed = session == nullptr ? heard_ : session->heard().value_or(heard_);

@@ -20,7 +20,9 @@ class ForwardFence final : public engine::Fence {
  public:
   ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
                rpc::Channel& channel, Uptime heard, Duration window)
-      : runtime_(replicas.context().runtime),
+      : replicas_(replicas),
+        db_(db),
+        runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
         channel_(channel),
         heard_(heard),
@@ -28,12 +30,20 @@ class ForwardFence final : public engine::Fence {
         unlogged_(std::in_place, call_backs, db, channel, window) {}
 
   [[nodiscard]] Result<> Pass() override;
+  // Has the write logged with a receipt for `result`, as that is by then.
+  void KeepReceipt(std::uint64_t request, const std::string& result) {
+    request_ = request;
+    result_ = &result;
+  }
+  void OnLogging(Instant right_until) override;
   // Whether it has refused the write. The forwarder may then send it again.
   [[nodiscard]] bool lapsed() const { return lapsed_; }
 
  private:
   [[nodiscard]] Uptime Deadline() const;
 
+  replication::Replicas& replicas_;
+  DbId db_;
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
   rpc::Channel& channel_;
@@ -41,6 +51,8 @@ class ForwardFence final : public engine::Fence {
   Duration window_;
   std::optional<CallBacks::Unlogged> unlogged_;
   bool lapsed_ = false;
+  std::uint64_t request_ = 0;
+  const std::string* result_ = nullptr;
 };
 
 // On the forwarder. If the primary dies, the tenant waits for the window to pass, so a `hasty`

@@ -58,6 +58,11 @@ bool LackedPrimary(const Error& error, Duration waited) {
          error.message != replication::kTooLong;
 }
 
+// The script may be what stopped that host, and would then stop the next.
+Failure DiedWithScript(const NodeName& host) {
+  return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
+}
+
 Task<Result<>> TooLate() {
   Rare<"host: a batch that waited for its primary goes back to its client's host">();
   co_return Fail(ErrorKind::kUnavailable, "its primary was not ready");
@@ -100,6 +105,7 @@ class Router::Tenant final : public redis::Tenant {
 
 void Router::Serve(rpc::Handlers& handlers) {
   locator_.Serve(handlers);
+  outcomes_.Serve(handlers);
   context_.links.handlers().On<StillWaiting>(
       [](rpc::Channel&, StillWaiting) -> Task<Result<rpc::Done>> { co_return rpc::Done{}; });
   handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
@@ -112,6 +118,13 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
     co_return Fail(ErrorKind::kUnavailable, "a forwarded write came with no time to fence it by");
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
+  const LogIndex committed = context_.runtime.format() >= Format::kV5
+                                 ? replicas_.Find(forward.id)->store().history().committed()
+                                 : 0;
+  // An operator has accepted the loss of that part of the log.
+  if (forward.tag.after > replicas_.Find(forward.id)->store().history().last().index) {
+    co_return Forwarded{Redirect{"its log has gone back"}, {}, committed};
+  }
   std::optional<ForwardFence> fence;
   if (forward.batch.writes && forward.heard) {
     fence.emplace(replicas_, call_backs_, forward.id, channel, *forward.heard,
@@ -125,13 +138,14 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
 
   tenancy::Tab tab(share);
   std::string out;
+  if (fence) fence->KeepReceipt(forward.tag.request, out);
   Attempt attempt =
       co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr);
   if (fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
   NEAP_CO_LET(auto redirect, std::move(attempt));
   const std::size_t reply_bytes = out.size();
   const auto reply = std::make_shared<ClaimedReply>(std::move(out), tab.Keep(reply_bytes));
-  co_return Forwarded{std::move(redirect), Bytes(reply, reply->text)};
+  co_return Forwarded{std::move(redirect), Bytes(reply, reply->text), committed};
 }
 
 Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
@@ -460,11 +474,13 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Uptime last_pong = link->last_pong();
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   if (batch.writes) link->Renew(sent);
+  const WriteTag tag = batch.writes ? NewTag(route) : WriteTag{};
+  const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
-      channel->Call(Forward{tenant.id(), batch, link->answered(), window}, kForwardLimit);
+      channel->Call(Forward{tenant.id(), batch, link->answered(), window, tag}, kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
-  const auto deposed = [&, epoch = route.record.config.epoch]() -> Task<bool> {
+  const auto deposed = [&]() -> Task<bool> {
     co_await channel->Closed();
     fenced = FenceClosed(*link, last_pong, window);
     std::ignore =
@@ -478,18 +494,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   if (batch.writes) answered = WhenEither(std::move(answered), deposed());
   if (!co_await std::move(answered))
     reply = Fail(ErrorKind::kUnknown, "{} stopped answering", host);
-  if (reply && channel->closed() && batch.writes && caller != nullptr) {
-    Rare<"host: a forwarded write outlasted its link">();
-    caller->OnHeldUp();
-    // Only an answer would show whether such a client has gone.
-    if (reply->redirect && caller->backlogged())
-      co_return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
-  }
   if (!reply && reply.error().kind == ErrorKind::kUnknown) {
-    // It may be what stopped that host, and would then stop the next.
-    if (!batch.writes && redis::HasScript(batch)) {
-      co_return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
-    }
+    if (!batch.writes && redis::HasScript(batch)) co_return DiedWithScript(host);
     if (!batch.writes) {
       Rare<"host: a forwarded read was sent again">();
       co_return unreachable();
@@ -500,11 +506,52 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
       const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
+    if (const Duration left = started + kRequestLimit - runtime.Now();
+        channel->closed() && tag.request != 0 && left > 0s) {
+      auto found = co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, tag));
+      if (found) reply = std::move(found);
+      if (reply && reply->redirect && redis::HasScript(batch)) co_return DiedWithScript(host);
+    }
+  }
+  if (reply && channel->closed() && batch.writes && caller != nullptr) {
+    Rare<"host: a forwarded write outlasted its link">();
+    caller->OnHeldUp();
+    // Only an answer would show whether such a client has gone.
+    if (reply->redirect && caller->backlogged())
+      co_return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
   }
   if (!reply) co_return Failure(std::move(reply.error()));
+  if (reply->committed > 0) route.committed = reply->committed;
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
+}
+
+WriteTag Router::NewTag(const Route& route) {
+  if (context_.runtime.format() < Format::kV5) return {};
+  return {context_.runtime.random().Next() | 1, route.committed};
+}
+
+// Gives the reply that `host` owes.
+Task<Result<Router::Forwarded>> Router::FindReply(Route& route, NodeName host, std::uint64_t epoch,
+                                                  WriteTag tag) {
+  Outcome outcome;
+  const auto succeeded = [&]() -> Task<bool> {
+    std::ignore = co_await AwaitSuccessor(route, host, epoch);
+    co_return false;
+  };
+  while (!co_await WhenEither(Await(outcomes_.Ask(host, route.record.id, tag), outcome),
+                              succeeded())) {
+    host = route.record.config.primary;
+    epoch = route.record.config.epoch;
+  }
+  if (outcome.kind == Outcome::Kind::kDone) {
+    Rare<"host: a receipt gave the reply to a write">();
+    co_return Forwarded{std::nullopt, outcome.result};
+  }
+  if (outcome.kind != Outcome::Kind::kNotDone) co_return Fail(ErrorKind::kUnknown, "no receipt");
+  Rare<"host: the receipts showed that a write was not done">();
+  co_return Forwarded{Redirect{"its primary stopped answering"}};
 }
 
 // Returns once another than `host` has won an epoch after that one.

@@ -11,6 +11,7 @@
 #include "host/client_lists.h"
 #include "host/locator.h"
 #include "host/logins.h"
+#include "host/outcomes.h"
 #include "io/patience.h"
 #include "redis/backend.h"
 #include "redis/script/sandboxes.h"
@@ -58,12 +59,16 @@ class Router final : public redis::Backend {
     std::optional<catalog::Database> record;
   };
   struct Forwarded {
+    static constexpr std::size_t kFieldsInV4 = 2;
+
     std::optional<Redirect> redirect;
     Bytes result;
+    LogIndex committed = 0;  // For the next WriteTag.
   };
   struct Forward {
     static constexpr rpc::Type kType = 70;
     static constexpr bool kAdvisory = true;
+    static constexpr std::size_t kFieldsInV4 = 4;
     using Reply = Forwarded;
     // A read is sent again instead.
     [[nodiscard]] bool lasting() const { return batch.writes && heard; }
@@ -72,6 +77,7 @@ class Router final : public redis::Backend {
     redis::Batch batch;
     std::optional<Uptime> heard;  // See host/forwarding.h.
     std::optional<Duration> window;
+    WriteTag tag;
   };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
@@ -94,6 +100,8 @@ class Router final : public redis::Backend {
                         std::string& out, bool first_try, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
+  [[nodiscard]] WriteTag NewTag(const Route& route);
+  Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 
   replication::Replicas& replicas_;
   replication::Context& context_;
@@ -102,6 +110,7 @@ class Router final : public redis::Backend {
   catalog::PasswordChecker passwords_;
   tenancy::Shares& shares_;
   CallBacks& call_backs_;
+  OutcomeFinder outcomes_{replicas_, call_backs_};
   tenancy::Rations rations_;
   redis::script::Sandboxes sandboxes_;
 };

@@ -10,6 +10,9 @@ Result<> Backup::OnAppend(Append append) {
   if (!append.lost.empty()) store_.DoWithout(std::move(append.lost));
   store_.TruncateAfter(append.after);
   for (Entry& entry : append.entries) store_.Append(std::move(entry));
+  if (!append.entries.empty()) {
+    store_.receipts().Take(std::move(append.receipts), store_.history().last().index);
+  }
   store_.Persist();
   store_.Commit(std::min(append.committed, store_.history().last().index));
   Acknowledge();

@@ -109,9 +109,11 @@ void Follower::Send(std::vector<FileId> lost) {
   }
   do {
     if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
-    const Append append{store_.id(), sent_, history.committed(),
-                        history.After(sent_, kAppendBytes, store_.persisted()),
-                        std::exchange(lost, {})};
+    Append append{store_.id(), sent_, history.committed(),
+                  history.After(sent_, kAppendBytes, store_.persisted()), std::exchange(lost, {})};
+    if (context_.runtime.format() >= Format::kV5 && !append.entries.empty()) {
+      append.receipts = store_.receipts().Between(sent_, sent_ + append.entries.size());
+    }
     to->Send(append);
     sent_ += append.entries.size();
   } while (sent_ < store_.persisted());

@@ -11,6 +11,7 @@
 #include "catalog/records.h"
 #include "clock/reading.h"
 #include "replication/history.h"
+#include "replication/receipts.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -81,6 +82,10 @@ struct Append {
 
   // Files that no copy has, once an operator has accepted loss. A backup can catch up without them.
   std::vector<FileId> lost;
+
+  static constexpr std::size_t kFieldsInV4 = 5;
+
+  std::optional<std::vector<Receipt>> receipts;  // Of these entries, if the primary has them all.
 };
 
 struct Ack {

@@ -353,7 +353,8 @@ TEST(Eviction, APrimaryThatLosesOneBackupJustBeforeTheOtherEvictsNeither) {
 
 TEST_F(Failover, APrimaryWithAStalledDiskIsReplaced) {
   cluster_.machine(0).disk().Stall(1min);
-  EXPECT_EQ(cluster_.Do(1, {"SET", "k", "second"}), "(unknown)");
+  EXPECT_EQ(cluster_.Do(1, {"INCR", "once"}), "1");
+  EXPECT_EQ(cluster_.Do(1, {"GET", "once"}), "1");
   EXPECT_EQ(cluster_.Do(1, {"SET", "k", "third"}), "OK");
   EXPECT_THAT(cluster_.InSync(), ElementsAre("host-1", "host-2"));
 }

@@ -292,9 +292,12 @@ TEST_F(RightAnswers, NorDoThoseBehindASelectOfUnknownOutcomeGoToTheOldFamily) {
   Tenant& client = Connect(3);
   ASSERT_EQ(Pipeline(client, {{"GET", "k"}, {"MULTI"}, {"SELECT", "1"}, {"SET", "a", "1"}}),
             "(nil), OK, QUEUED, QUEUED");
+  // No other primary can say in time what became of it.
+  world_.consensus().SetDown(true);
+  world_.timeline().After(4s, [this] { world_.consensus().SetDown(false); });
   cluster_.machine(0).runtime().Pause();
   EXPECT_THAT(Pipeline(client, {{"EXEC"}, {"SET", "k", "second family's"}}),
-              StartsWith("-ERR outcome unknown"));
+              testing::AllOf(StartsWith("-ERR outcome unknown"), testing::EndsWith("(closed)")));
   EXPECT_EQ(Connect(1).Do({"GET", "k"}), "(nil)");
 }
 

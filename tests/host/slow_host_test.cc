@@ -380,7 +380,7 @@ TEST_F(SlowHostTest, ButAWriteDoesNotWaitForAFrozenPrimaryThatHasBeenReplaced) {
     ASSERT_TRUE(cluster.Settle());
     cluster.machine(0).runtime().Pause();
     const Duration frozen = world.elapsed();
-    EXPECT_EQ(cluster.Do(via, {"SET", "k", "old"}), "(unknown)");
+    EXPECT_EQ(cluster.Do(via, {"SET", "k", "old"}), "OK");
     EXPECT_EQ(cluster.Do(via, {"SET", "k", "new"}), "OK");
     EXPECT_LT(world.elapsed() - frozen, 1500ms);
     cluster.machine(0).runtime().Resume();

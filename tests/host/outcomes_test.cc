@@ -1,0 +1,84 @@
+// Writes that another host has forwarded to a primary that then dies.
+#include <gmock/gmock.h>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+using testing::HasSubstr;
+
+// The write is sent, and the primary fails a moment later.
+struct Failover {
+  explicit Failover(std::size_t forwarder, std::uint64_t seed = 1)
+      : cluster(4, seed), client(cluster, cluster.world().AddMachine("laptop"), forwarder) {
+    EXPECT_EQ(client.Do({"RPUSH", "jobs", "a", "b", "c"}), "3");
+    cluster.machine(0).network().conditions().latency = {1ms, 1ms};
+  }
+
+  Cluster cluster;
+  Tenant client;
+};
+
+// The forwarder: the likely heir, the other backup, or a host with no replica.
+class Outcomes : public testing::TestWithParam<std::size_t> {};
+
+TEST_P(Outcomes, APopIsAnsweredAndDoneOnceWheneverThePrimaryFails) {
+  std::uint64_t seed = 0;
+  for (Duration offset{}; offset < 8ms; offset += 250us) {
+    Failover story(GetParam(), ++seed);
+    story.client.Send({"BLPOP", "jobs", "0"});
+    story.cluster.world().RunFor(offset);
+    if (seed % 3 == 0) story.cluster.machine(0).Kill();
+    if (seed % 3 == 1) story.cluster.machine(0).runtime().Pause();
+    if (seed % 3 == 2) story.cluster.CutOff(0);
+    EXPECT_EQ(story.client.Receive(), "[jobs a]") << seed;
+    if (seed % 3 == 1) story.cluster.machine(0).runtime().Resume();
+    story.cluster.world().Heal();
+    story.cluster.world().RunFor(5s);
+    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << seed;
+  }
+}
+
+TEST_P(Outcomes, OrItsLinksAreReset) {
+  for (Duration offset{}; offset < 8ms; offset += 500us) {
+    Failover story(GetParam());
+    story.client.Send({"LPOP", "jobs"});
+    story.cluster.world().RunFor(offset);
+    story.cluster.machine(0).network().ResetConnections();
+    EXPECT_EQ(story.client.Receive(), "a") << ToSeconds(offset);
+    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
+  }
+}
+
+TEST_P(Outcomes, SoIsAWriteThatIsLoggedInParts) {
+  for (Duration offset{}; offset < 24ms; offset += 2ms) {
+    Failover story(GetParam());
+    story.client.Send({"APPEND", "large", std::string(600'000, 'v')});
+    story.cluster.world().RunFor(offset);
+    story.cluster.machine(0).Kill();
+    EXPECT_EQ(story.client.Receive(), "600000") << ToSeconds(offset);
+    EXPECT_EQ(story.client.Do({"STRLEN", "large"}), "600000") << ToSeconds(offset);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
+
+// Their logs have the write, and they have forgotten whose it was.
+TEST(LostReceipts, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
+  Failover story(3);
+  Cluster& cluster = story.cluster;
+  cluster.machine(3).network().conditions().latency = {40ms, 40ms};
+  const LogIndex before = cluster.replica(0).store().history().committed();
+  story.client.Send({"LPOP", "jobs"});
+  while (cluster.replica(0).store().history().committed() == before) cluster.world().RunFor(1ms);
+  cluster.CutOff(0);
+  for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
+  for (const std::size_t host : {1, 2}) cluster.Start(host);
+  EXPECT_THAT(story.client.Receive(), HasSubstr("outcome unknown"));
+  cluster.world().RunFor(20s);
+  EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
+}
+
+}  // namespace
+}  // namespace neap::host
