@@ -19,6 +19,8 @@ It is counted before the limit too, since the limit may come between the two wri
 - To give the room to the connection that popped: Celery files the task on another. To give it to any write: whoever is retrying a refused write would get it first.
 - To refuse every `SCRIPT LOAD`: redis-py loads each script before its first use, also one that only removes.
 
+**21.81**, found by a test of this fix: `SCRIPT LOAD` at first shared the half of the allowance that overwrites may use up. It now has all of it.
+
 **Cost.** A few comparisons for each write. A database whose workers file jobs and never finish them can pass its quota by the size of its lists.
 
 **What is left.** A worker that starts at the quota can't register, and so takes nothing. A new primary knows of no pops, so it files only 8 KiB of jobs that were popped before it led.

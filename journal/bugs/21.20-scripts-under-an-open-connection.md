@@ -11,6 +11,8 @@ Redis forgets a script only with its connections. Neap stores one as a write of 
 goes to the primary as `EVAL`. That needs no new format, and does not depend on why the database lacks the text. If other texts have crowded it out, the host asks the database,
 and closes the connection before the block runs if that has lost it too.
 
+**21.82**, found by a test of this fix: that also refused a block that loads its own script. Such a `SCRIPT LOAD` now counts as sending the text.
+
 **Rejected.** To keep every script for ever: some programs put their data in the text. Only to close the connection: the first flow after each weekend would fail.
 
 **Cost.** The client's host hashes each `EVAL`'s text, and keeps up to 2 MiB for a connected tenant, out of its share. A block carries each such script's text once.

@@ -9,7 +9,7 @@ The busy list then expired whole: 16 of 164 elements were left (21.21). And `MOV
 took the family's expiry for the tenant's. `MOVE` and `COPY` passed on only the tenant's own expiry.
 
 **Fix.** `Vet` puts entries back as they were, and `Put` names an owner only for an expiry that has none. `MOVE` and `COPY` carry the family's expiry, as the family's,
-if the destination has no TTL of its own. The next write ends it there, as in a family whose TTL has been taken away.
+if the destination has no TTL of its own. So does `RENAME` (21.83, found by a test of this fix). Any other write ends it there, as in a family whose TTL has been taken away.
 
 **Rejected.** To carry it as the tenant's own: a busy queue that had been moved would then expire whole, which is 21.21 again.
 

@@ -16,11 +16,10 @@ void PutOwner(engine::Transaction& transaction, engine::CollectionId id, Name na
                   Encode(engine::Owner{name.family, name.key}), std::nullopt);
 }
 
-// With `carries`, a TTL that came from its family stays unless its new family has one to give it.
-void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value,
-              bool carries) {
+// A TTL that came from its family stays unless its new family has one to give it.
+void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value) {
   table::Entry entry{name.key, value.bytes.view(), value.own_expiry(), false, value.typed};
-  if (carries && value.by_family && !transaction.HasTtl(name.family)) {
+  if (value.by_family && !transaction.HasTtl(name.family)) {
     entry.expiry = value.expiry;
     entry.expiry_owner = table::ExpiryOwner::kFamily;
   }
@@ -92,14 +91,14 @@ void Remove(engine::Transaction& transaction, Name name, const engine::Value& va
 
 void Move(engine::Transaction& transaction, Name from, const engine::Value& value, Name to) {
   transaction.Delete(from.family, from.key);
-  PutValue(transaction, to, value, /*carries=*/to.family != from.family);
+  PutValue(transaction, to, value);
   if (const auto id = IdOf(value)) PutOwner(transaction, *id, to);
 }
 
 Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value, Name to) {
   const std::optional<engine::CollectionId> source = IdOf(value);
   if (!source) {
-    PutValue(transaction, to, value, /*carries=*/true);
+    PutValue(transaction, to, value);
     co_return {};
   }
   const std::size_t written_before = transaction.written_bytes();
@@ -109,8 +108,7 @@ Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value
   NEAP_CO_LET(const engine::CollectionId id, co_await ClaimId(transaction, to));
   head.id = id;
   PutValue(transaction, to,
-           {Bytes(Encode(head).append(decoder.rest())), value.expiry, true, value.by_family},
-           /*carries=*/true);
+           {Bytes(Encode(head).append(decoder.rest())), value.expiry, true, value.by_family});
 
   const std::string prefix = engine::PrefixOf(id);
   engine::KeyRange rest = engine::MembersOf(*source);

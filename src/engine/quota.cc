@@ -185,11 +185,9 @@ std::optional<Quota::Part> Quota::PartFor(const QueueWork& work, bool grows,
                                           std::uint64_t more_bytes) const {
   if ((!grows && work.added == 0) || work.filed_bytes > 0) return Part{.quarters = 4};
   if (!work.pipelined && more_bytes <= kMostNoteBytes) {
-    if (work.takes) return Part{.quarters = 3};
+    if (work.added == QueueWork::kSetup) return Part{.quarters = 4};
     const bool has_job = job_taken_ && context_.shared.runtime.Now() - *job_taken_ < kRecordingTime;
-    if (work.added == QueueWork::kSetup || (work.records_job() && has_job)) {
-      return Part{.quarters = 2};
-    }
+    if (work.takes || (work.records_job() && has_job)) return Part{.quarters = 3};
   }
   if (more_bytes == 0) return Part{.quarters = 2, .on_full_disk = false};
   return std::nullopt;

@@ -35,6 +35,15 @@ void List(Session& session, std::string_view sha) {
   sent.listed[name] = session.block ? sent.blocks : 0;
 }
 
+void NoteText(Session& session, std::string_view text) {
+  if (text.size() > kMaxScriptBytes) return;
+  session.seat.pace.Charge(text.size());
+  const script::Sha digits = script::ShaOf(text);
+  const std::string_view sha(digits.data(), digits.size());
+  TextsOf(session).Keep(sha, text, session.seat.presence().share->account);
+  List(session, sha);
+}
+
 // The error is a reply for the client.
 Task<Result<>> CheckStored(Session& session, std::string_view sha) {
   PendingBatch steps;
@@ -84,12 +93,10 @@ void NoteScripts(Session& session, Args args) {
   if (!session.tenant) return;
   if (args.size() == 1) {
     if (!session.block && IsWord(args[0], "multi")) ++session.sent_scripts.blocks;
-  } else if (IsWord(args[0], "eval") && args[1].size() <= kMaxScriptBytes) {
-    session.seat.pace.Charge(args[1].size());
-    const script::Sha digits = script::ShaOf(args[1]);
-    const std::string_view sha(digits.data(), digits.size());
-    TextsOf(session).Keep(sha, args[1], session.seat.presence().share->account);
-    List(session, sha);
+  } else if (IsWord(args[0], "eval")) {
+    NoteText(session, args[1]);
+  } else if (session.block && IsWord(args[0], "script") && IsWord(args[1], "load")) {
+    NoteText(session, args.back());
   } else if (IsWord(args[0], "script") && IsWord(args[1], "flush") &&
              IsFlushMode(args.subspan(2))) {
     TextsOf(session).Flush();

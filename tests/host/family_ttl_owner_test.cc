@@ -56,6 +56,8 @@ TEST_F(FamilyTtlOwner, MoveAndCopyCarryItToAFamilyThatHasNone) {
     ASSERT_EQ(Do({"COPY", key, key + "-copy", "DB", "1"}), "1");
     ASSERT_EQ(Do({"MOVE", key, "1"}), "1");
     for (const std::string& name : {key, key + "-copy"}) {
+      ASSERT_EQ(DoInSecond({"RENAME", name, "between"}), "OK");
+      ASSERT_EQ(DoInSecond({"RENAME", "between", name}), "OK");
       EXPECT_NEAR(std::stoi(DoInSecond({"TTL", name})), 90, 1) << name;
       // It is still not the tenant's own, so a busy queue does not expire by it.
       DoInSecond({"RPUSH", name, "e"});

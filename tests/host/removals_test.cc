@@ -163,6 +163,18 @@ TEST_P(Removals, NewStreamsAndLargeScriptsAreNewData) {
   EXPECT_EQ(Do({"EVALSHA", sha, "0"}), Member(0));
 }
 
+TEST_P(Removals, OverwritesLeaveRoomForAWorkersScript) {
+  std::string value(20'000, 's');
+  for (int i = 0; i < 100; ++i) {
+    for (char& byte : value) byte = static_cast<char>(cluster_.world().random().Next());
+    cluster_.world().RunFor(1s);
+    Do({"SET", "string", value});
+  }
+  ExpectRefused({"SET", "string", value});
+  const std::string sha = Do({"SCRIPT", "LOAD", "return redis.call('LPOP', 'list')"});
+  EXPECT_EQ(Do({"EVALSHA", sha, "0"}), Member(0));
+}
+
 // These hosts are so small that it needs the pool to reclaim the old pages on the way.
 TEST_P(Removals, AStreamCanBeDrainedByAGroup) {
   cluster_.StartWorker();

@@ -85,6 +85,14 @@ TEST_F(SentScripts, ButNotIfTheDatabaseHasIt) {
   EXPECT_EQ(CallTwiceInBlock(client_), "[2 3]");
 }
 
+TEST_F(SentScripts, NorIfItsBlockLoadsIt) {
+  SendOthers(redis::SentScripts::kMostListed + 1, 0);
+  client_.Do({"MULTI"});
+  client_.Do({"SCRIPT", "LOAD", kText});
+  client_.Do({"EVALSHA", kSha, "0"});
+  EXPECT_EQ(client_.Do({"EXEC"}), fmt::format("[{} 1]", kSha));
+}
+
 TEST_F(SentScripts, AreForgottenByAFlush) {
   ASSERT_EQ(client_.Do({"EVAL", kText, "0"}), "1");
   ASSERT_EQ(cluster_.Do(3, {"SCRIPT", "FLUSH"}), "OK");
