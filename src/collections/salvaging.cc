@@ -53,9 +53,8 @@ class Scales {
   enum class Head : std::uint8_t { kPresent, kAbsent, kUnreadable };
 
   Task<Result<>> WeighAll() {
-    const auto first = [this](engine::KeyRange range) { return Scan(std::move(range), 1); };
     std::vector<CollectionId> ids;
-    for (engine::IdWalk walk(engine::AllMembers(), first);;) {
+    for (engine::IdWalk walk(engine::AllMembers(), std::bind_front(&Scales::Scan, this));;) {
       NEAP_CO_LET(const std::optional<CollectionId> id, co_await walk.Next());
       if (!id) break;
       ids.push_back(*id);
