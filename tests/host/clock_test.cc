@@ -269,7 +269,7 @@ TEST_F(ALife, ThatBeginsAsADelayEndsHasBegunByItsReply) {
   ASSERT_TRUE(world_.Run(client.LogIn("acme", "secret", 5s)));
   for (int phase = 0; phase < 6; ++phase) {
     cluster_.machine(0).network().conditions().latency = {600ms, 600ms};
-    world_.RunFor(2s + phase * 50ms);
+    world_.RunFor(10s + phase * 50ms);
     cluster_.machine(0).network().conditions() = {};
     client.Send({"SET", "k", "v", "PX", std::to_string(kLife / 1ms)});
     ASSERT_EQ(world_.Run(client.Receive(5s))->text, "OK");
@@ -286,7 +286,7 @@ TEST(Clocks, TheTimeThatIsToldAsADelayEndsHasComeByItsReply) {
   ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", 5s)));
   for (int phase = 0; phase < 6; ++phase) {
     cluster.machine(0).network().conditions().latency = {600ms, 600ms};
-    world.RunFor(2s + phase * 50ms);
+    world.RunFor(10s + phase * 50ms);
     cluster.machine(0).network().conditions() = {};
     client.Send({"EVAL_RO", "local t = redis.call('TIME') return t[1] * 1000 + t[2] / 1000", "0"});
     const Instant told(world.Run(client.Receive(5s)).value().integer * 1ms);

@@ -149,20 +149,24 @@ TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
 TEST_P(ConfirmedReads, AMoveWaitsForThoseOfWritesThatHaveCommitted) {
   for (const std::size_t host : {0, 1, 2}) {
     cluster.machine(host).disk().conditions().sync_latency = {1us, 1us};
+    cluster.machine(host).disk().conditions().latency = {1us, 1us};
+    cluster.machine(host).consensus().conditions().latency = {1us, 1us};
   }
   Scope writers;
-  for (int writer = 0; writer < 150; ++writer) {
+  for (int writer = 0; writer < 10; ++writer) {
     writers.Spawn([](Cluster& to, io::Runtime& runtime) -> Task<> {
       while (!HasFailure()) {
-        co_await io::Sleep(runtime, runtime.random().Between(0ms, 30ms));
+        co_await io::Sleep(runtime, runtime.random().Between(0us, 200us));
         std::vector<std::string> command{"INCR", "n"};
         const std::string reply = co_await to.Send(0, std::move(command));
         EXPECT_THAT(reply, testing::Not(HasSubstr("outcome unknown")));
       }
     }(cluster, outside.runtime()));
   }
-  SetLatencyOfBackups(150ms);
-  for (int move = 0; move < 10; ++move) {
+  for (const std::size_t host : {1, 2}) {
+    cluster.machine(host).network().conditions().latency = {50ms, 200ms};
+  }
+  for (int move = 0; move < 30; ++move) {
     world.RunFor(1s);
     cluster.Change(
         [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });

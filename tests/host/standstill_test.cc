@@ -125,11 +125,16 @@ TEST_F(StandstillOfOneInFour, IsNotHiddenByWhatAThirdClockReadBeforeIt) {
 
 TEST_F(Standstill, IsNotHiddenByABackupThatFellSilentInIt) {
   Prepare(1s);
-  world.consensus().SetDown(true);  // So that no other takes over.
-  world.timeline().After(4s, [this] { world.consensus().SetDown(false); });
   runtime(0).PauseWithClocks(/*wall_too=*/true);
   runtime(2).Pause();
-  world.RunFor(4s);
+  world.RunFor(700ms);
+  // It looks at the time once one backup has answered, and before it gives the other up.
+  Scope other;
+  world.timeline().After(400ms, [&] {
+    other.Spawn([](Task<std::string> sent) -> Task<> {
+      std::ignore = co_await std::move(sent);
+    }(cluster.Send(0, {"GET", "other"})));
+  });
   WakeAndExpectRightAnswers();
 }
 
