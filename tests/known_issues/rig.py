@@ -4,7 +4,6 @@ import contextlib
 import errno
 import mmap
 import os
-import shutil
 import struct
 import subprocess
 import time
@@ -72,14 +71,6 @@ class Rig(Cluster):
         if not flags:
             self.node(name)["pid"] = node.pid
         return node
-
-    def spare(self, n):
-        """Flags for the n-th set of addresses that no node has."""
-        return [
-            word
-            for i, flag in enumerate(("--client", "--http", "--peer"))
-            for word in (flag, f"127.0.0.1:{self.port + 200 + 3 * n + i}")
-        ]
 
     def start(self, *args):
         """An operator's command, in the background."""
@@ -157,10 +148,6 @@ class Rig(Cluster):
         except resp.FAILURES as e:
             return e
 
-    def lose_catalog(self):
-        self.kill("etcd-0")
-        shutil.rmtree(self.folder("etcd-0"))
-
     def kept(self, db, data, seconds=20):
         """How many of the keys have their values, or None if the database doesn't answer in that
         time."""
@@ -176,10 +163,6 @@ class Rig(Cluster):
 def within(seconds, attempt, pause=0.3):
     with contextlib.suppress(Failed):
         return wait_for(attempt, seconds, "", pause)
-
-
-def said(done):
-    return " ".join((done.stdout + done.stderr).split())[:170]
 
 
 def swap(one, other):

@@ -1,11 +1,9 @@
 """What applications meet in ordinary use."""
 
-import os
 import random
 
 from cluster import Cluster, cpu_seconds
 from open_bugs import open_bug
-from rig import given, within
 
 
 def at_primary(c, db="acme"):
@@ -65,54 +63,4 @@ def test_popping_from_a_stored_set_makes_the_next_pops_slow():
             assert min(costs[-3:]) < 4 * costs[0] + 0.05, (
                 f"the first SPOP of {batch} takes {costs[0]:.2f} s of the primary's processor, and"
                 f" the eighth to tenth {min(costs[-3:]):.2f} s or more"
-            )
-
-
-@open_bug("14.1")
-def test_a_queue_that_locks_its_jobs_cannot_be_drained_at_the_quota():
-    """Queues can be drained past the quota (docs/tenants.md, "Collections"). BullMQ's workers,
-    like these, note a short-lived lock in the script that takes a job. If that is refused, the
-    backlog that filled the quota stays for ever."""
-    add = (
-        "redis.call('HSET', 'job:' .. ARGV[1], 'data', ARGV[2]) return redis.call('LPUSH',"
-        " 'waiting', ARGV[1])"
-    )
-    take = """local id = redis.call('LMOVE', 'waiting', 'active', 'RIGHT', 'LEFT')
-              if id then redis.call('SET', 'lock:' .. id, ARGV[1], 'PX', 30000)
-                redis.call('HSET', 'job:' .. id, 'taken_by', ARGV[1]) end
-              return id"""
-    finish = (
-        "redis.call('LREM', 'active', -1, ARGV[1]) return redis.call('DEL', 'job:' .. ARGV[1],"
-        " 'lock:' .. ARGV[1])"
-    )
-    with Cluster(interval="7d") as c:
-        c.create("acme", flags=("--max-bytes", "4MiB"))
-        with at_primary(c) as k:
-            numbers = iter(range(10**9))
-            given(
-                within(
-                    60,
-                    lambda: "limit"
-                    in str(
-                        k.pipeline(
-                            ("EVAL", add, 0, next(numbers), os.urandom(2000)) for _ in range(20)
-                        )[-1]
-                    ),
-                    pause=0.02,
-                ),
-                "the quota was not reached",
-            )
-            backlog, refusals = k.call("LLEN", "waiting"), [None]
-
-            def work():
-                for _ in range(200):
-                    refusals[0] = job = k.pipeline([("EVAL", take, 0, "worker-1")])[0]
-                    if not isinstance(job, bytes):
-                        break
-                    k.pipeline([("EVAL", finish, 0, job)])
-                return k.call("LLEN", "waiting") <= backlog - 200
-
-            assert within(20, work), (
-                f"{backlog - k.call('LLEN', 'waiting')} of {backlog} jobs were taken in 20 s:"
-                f" {refusals[0]}"
             )

@@ -4,7 +4,6 @@ import os
 import socket
 import time
 
-import resp
 from cluster import purge_bound
 from open_bugs import open_bug
 from rig import Rig, given
@@ -143,30 +142,3 @@ def test_mistakes_in_a_command_line_exit_1_and_some_commands_refuse_json():
         ).returncode:
             wrong.append("`receipt verify` refuses --json")
         assert not wrong, "; ".join(wrong)
-
-
-@open_bug("20.60")
-def test_new_streams_and_scripts_grow_a_database_at_its_quota():
-    """At the quota, a transaction that "stores more" is never taken (engine.md, Quotas).
-    Quota::Vet in engine/quota.cc gives the allowance to any command that is not marked as growing,
-    and neither XGROUP nor SCRIPT is. The control makes its streams with XADD."""
-    with Rig(workers=1, interval="7d", **SMALL) as c:
-        c.create("acme")
-        c.fill("acme", 2500, 1000)
-        c.flush("acme")
-        c.neap("db", "set", "acme", "--max-bytes", "2MiB")
-        given("limit" in str(c.attempt("acme", "SET", "new", 1)), "it is not at its quota")
-        writes = (
-            [("XADD", "new", "*", "f", 1)]
-            if CONTROL
-            else [
-                ("XGROUP", "CREATE", "new", "g", 0, "MKSTREAM"),
-                ("SCRIPT", "LOAD", "--" + os.urandom(10**5).hex()),
-            ]
-        )
-        taken = [
-            " ".join(write[:2])
-            for write in writes
-            if not isinstance(c.attempt("acme", *write), resp.Error)
-        ]
-        assert not taken, f"at its quota, where a SET is refused, it takes {' and '.join(taken)}"

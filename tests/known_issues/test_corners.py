@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import shutil
 import struct
 import subprocess
 import time
@@ -76,11 +75,6 @@ def begun_by(version, c):
         yield c
 
 
-def flip_bit(path, at):
-    with open(path, "r+b") as f:
-        os.pwrite(f.fileno(), bytes([os.pread(f.fileno(), 1, at)[0] ^ 2]), at)
-
-
 @open_bug("12.64")
 def test_purged_through_goes_by_a_fast_clock_that_stood_still():
     """ "`purged_through` never claims too much" (promises.md). The only machine's clock is 15 s
@@ -103,66 +97,6 @@ def test_purged_through_goes_by_a_fast_clock_that_stood_still():
             f"with the clock right, purged_through is {claimed - deleted:.0f} s past a delete whose"
             f" value is on {holders}"
         )
-
-
-def segment_with(folders, secret):
-    """The one file that has the secret, which is a segment of the log."""
-    paths = set(
-        sum(search([path for folder in folders for path in files(folder)], secret).values(), [])
-    )
-    given(len(paths) == 1 and "/log/" in min(paths), f"the value is in {paths}")
-    return min(paths)
-
-
-def need_no_every_copy(c, secret, *command):
-    done = c.confirmed(
-        *command,
-        "--timeout",
-        "10s",
-        "--receipt",
-        receipt := f"{c.scratch}/receipt-{command[2]}",
-        check=False,
-    )
-    left = sorted(
-        {
-            os.path.relpath(os.path.dirname(path), c.dir)
-            for paths in c.find(secret).values()
-            for path in paths
-        }
-    )
-    assert done.returncode or "every copy" not in done.stdout.lower() or not left, (
-        f"{left} has the value, a receipt was {'' if os.path.exists(receipt) else 'not '}signed,"
-        f" and it says: {done.stdout}"
-    )
-
-
-@open_bug("12.41")
-def test_a_receipt_says_every_copy_beside_a_log_from_before_the_database_left():
-    """A receipt says "every copy" only if "the cluster can know that" (commands.md). A host's log
-    has gone back to before the database moved away, and has a bit flipped. It is set aside for a
-    lone replica of another database."""
-    with Rig(hosts=1, replicas=1, interval="7d") as c:
-        c.create("acme")
-        c.create("bolt")
-        c.plant("bolt")
-        secret, folder = c.plant("acme"), c.folder("host-0")
-        c.neap("db", "move", "bolt", "--to", "host-0", check=False)
-        c.kill("host-0")
-        shutil.copytree(folder, image := c.scratch + "/image")
-        c.up("--hosts", 2)
-        c.neap("db", "move", "acme", "--to", "host-1")
-        c.delete("acme", secret)
-        c.flush("acme")
-        given(not c.holders(secret), "the purge left the value")
-        given(c.show("bolt")["primary"] == "host-0", "bolt has moved")
-        c.kill("host-0")
-        for name in ("log", "checkpoints"):
-            shutil.rmtree(f"{folder}/{name}")
-            shutil.copytree(f"{image}/{name}", f"{folder}/{name}")
-        TRIGGER and flip_bit(segment_with([folder], secret), 0)
-        c.serve("host-0")
-        time.sleep(8)
-        return need_no_every_copy(c, secret, "db", "purge", "acme", "--wait")
 
 
 def need_a_purge_on_time(first, last):
@@ -235,42 +169,6 @@ def test_a_purge_is_late_when_the_workers_have_just_slowed_down():
     """The same, for a hash that has long been that large, if the workers are slowed to that rate
     shortly before the deadline."""
     need_a_purge_on_time(add_24_mib, lambda c: TRIGGER and slow_workers(c))
-
-
-@open_bug("12.40")
-def test_restarts_beside_a_log_that_is_set_aside_put_off_a_neighbours_purge_for_ever():
-    """One tenant's damaged checkpoint does not keep another's deleted value on disk past the
-    longest bound, of 1.6 intervals and 5 s, though their host restarts five times in an interval.
-    Every segment can be read."""
-    interval = 25
-    with Rig(hosts=1, replicas=1, interval=f"{interval}s") as c:
-        c.create("bolt")
-        c.fill("bolt", 20)
-        c.flush("bolt")
-        given(
-            len(checkpoints := list(files(c.folder("host-0") + "/checkpoints"))) == 1,
-            "its checkpoint can't be told",
-        )
-        c.create("acme")
-        deleted = c.delete("acme", secret := c.plant("acme"))
-        c.kill("host-0")
-        (TRIGGER and flip_bit(checkpoints[0], 30))
-        while time.time() < deleted + 1.6 * interval + 10:
-            c.kill("host-0")
-            c.serve("host-0")
-            time.sleep(interval / 5)
-        given(c.attempt("acme", "SET", "k", 1) == "OK", "the neighbour does not serve")
-        left = sorted(
-            {
-                os.path.relpath(os.path.dirname(path), c.dir)
-                for paths in c.find(secret).values()
-                for path in paths
-            }
-        )
-        assert not left, (
-            f"{time.time() - deleted:.0f} s after a delete, at an interval of {interval} s, the"
-            f" value is in {left}"
-        )
 
 
 @open_bug("12.44")

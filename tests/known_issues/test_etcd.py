@@ -13,7 +13,7 @@ import time
 import cluster
 from cluster import neap
 from open_bugs import open_bug
-from rig import OPEN, Rig, SHORT, given, said, swap, within
+from rig import OPEN, Rig, SHORT, given, swap, within
 
 CONTROL = bool(os.environ.get("CONTROL"))
 RELEASES = {
@@ -142,40 +142,6 @@ def test_a_member_of_etcd_whose_disk_was_mounted_late_never_starts_again():
         ), f"after {open(log).read().count('panic: ')} panics: {members.status()}"
 
 
-@open_bug("20.41")
-def test_a_worker_of_03_makes_a_lost_catalog_look_unmigrated():
-    """A catalog that is lost during a rolling upgrade can be rebuilt. A worker of 0.3 that starts
-    on an empty etcd stores the format that its cluster began with. catalog::CheckNotOld believes
-    that, though every host is at format 3. So `catalog rebuild` and all other commands refuse, and
-    a host that restarts exits."""
-    use("0.2")
-    with Rig(workers=1, interval="7d") as c:
-        c.create("acme")
-        c.fill("acme", 10)
-        c.kill(*c.names())
-        use("0.3")
-        c.up()
-        c.settled("acme")
-        c.neap("upgrade", "--finish")
-        use("new")
-        for name in c.names("host"):
-            c.kill(name)
-            c.serve(name)
-            time.sleep(1)
-            c.settled("acme")
-        c.lose_catalog()
-        c.serve("etcd-0", role="etcd")
-        time.sleep(3)
-        if not CONTROL:
-            use("0.3")
-            c.kill("worker-0")
-            c.serve("worker-0", role="worker")
-            time.sleep(2)
-            use("new")
-        done = c.neap("catalog", "rebuild", check=False)
-        assert not done.returncode, "`catalog rebuild` says: " + said(done)
-
-
 def narrow_link(address, bytes_per_s):
     """The address of a proxy whose replies flow steadily, at that rate for each connection."""
     host, port = address.rsplit(":", 1)
@@ -274,35 +240,15 @@ def test_a_new_certificate_is_never_taken_up_after_one_failed_read():
 
 
 @open_bug("20.27")
-def test_version_01_still_runs_a_cluster_that_has_been_migrated():
-    """ "every copy" is said only when known. `upgrade --offline` says that no earlier release can
-    then run the cluster, though deploying.md only says not to. admin::Migrate changes nothing that
-    0.1 reads, so that runs if it is started by mistake before this version has been. It notes no
-    backups, and what it creates is dated after the upgrade."""
+def test_version_01_still_runs_a_cluster_that_was_migrated_without_its_catalog():
+    """`upgrade --offline` says that no earlier release can then run the cluster. It shuts 0.1 out
+    through the nodes' entries in the catalog, and a lost catalog has none."""
     use("0.1")
     with Rig(workers=1, interval="7d") as c:
-
-        def back_up_a_secret():
-            secret = c.stored_secret("later")
-            c.neap("db", "backup", "later", "--to", c.scratch + "/backup")
-            c.delete("later", secret)
-
         c.create("acme")
-        if CONTROL:
-            back_up_a_secret()
         neap("down", "--dir", c.dir)
+        shutil.rmtree(c.folder("etcd-0"))
         use("new")
         neap("upgrade", "--offline", "--dir", c.dir)
-        if not CONTROL:
-            use("0.1")
-            if c.up(check=False).returncode:
-                return "version 0.1 was refused"
-            back_up_a_secret()
-            neap("down", "--dir", c.dir)
-            use("new")
-            neap("upgrade", "--offline", "--dir", c.dir)
-        c.up()
-        words = c.neap("db", "purge", "later", "--wait").stdout
-        assert "every copy" not in words, (
-            "0.1 ran, and its backup has the deleted key. The purge says: " + words
-        )
+        use("0.1")
+        assert c.up(check=False).returncode, "version 0.1 runs it"

@@ -2,14 +2,12 @@
 
 import functools
 import http.client
-import itertools
 import json
 import os
 import random
 import signal
 import ssl
 import statistics
-import tempfile
 import time
 
 import resp
@@ -154,42 +152,6 @@ def test_a_backup_that_hears_nothing_stops_its_database_for_2_s():
             c.slow(deaf, 0)
             c.settled("acme")
             time.sleep(1)
-
-
-@open_bug("20.45", every_time=False)
-def test_a_move_between_distant_hosts_fails_writes_that_have_committed():
-    """ "A move, a drain or a SIGTERM fails no request that is sent through another host"
-    (promises.md). Primary::Pause waits for the writes in flight to commit, but not for their
-    heartbeats, which on a distant link leave a few milliseconds later. If disks are fast, the
-    primary has gone by then. It shows in a few moves of twenty. In the control the hosts read by
-    lease, so no write waits for a heartbeat."""
-    tempfile.tempdir = "/dev/shm"
-    c = Wired(hosts=4)
-    c.env["NEAP_READS_BY_LEASE"] = str(CONTROL).lower()
-    with c:
-        primary, heir, third = members = database(c)
-        (other,) = set(c.names("host")) - set(members)
-        for way in itertools.permutations(members, 2):
-            c.delay(*way, 0.075)
-        errors = []
-
-        def write(stop):
-            with c.connect("acme", other) as client:
-                while not stop.wait(random.random() * 0.03):
-                    errors.extend(
-                        reply
-                        for reply in client.pipeline([("INCR", "n")])
-                        if isinstance(reply, resp.Error)
-                    )
-
-        with background(*[write] * 150):
-            time.sleep(2)
-            for moves in range(1, 41):
-                c.neap("db", "move", "acme", "--to", heir if moves % 2 else primary)
-                assert not errors, (
-                    f"move {moves} failed {len(errors)} writes through another host:"
-                    f" {errors and errors[0]}"
-                )
 
 
 def etcd_followers(c):

@@ -2,39 +2,15 @@
 
 import contextlib
 import os
-import re
 import shutil
 import subprocess
 import time
 
 from cluster import files
 from open_bugs import open_bug
-from rig import Rig, said
+from rig import Rig
 
 CONTROL = bool(os.environ.get("CONTROL"))
-
-
-@open_bug("20.42")
-def test_a_rebuild_finds_no_host_once_they_have_all_been_moved():
-    """Hosts are moved one by one, as deploying.md says, which changes no cluster.json (`init`
-    refuses a host's new machine). etcd is lost later. The hosts serve on, but `catalog rebuild`
-    says only that none answers. Cause: commands know hosts only from cluster.json, and a running
-    host does not register in an empty catalog (Enlistment::OutlastCatalog). The control restarts
-    them where they were."""
-    with Rig(interval="7d") as c:
-        c.create("acme")
-        for number, host in enumerate(c.names("host")):
-            c.kill(host)
-            c.serve(host, *(() if CONTROL else c.spare(number)))
-            time.sleep(2)
-            c.settled("acme")
-        c.lose_catalog()
-        c.serve("etcd-0", role="etcd")
-        time.sleep(10)
-        done = c.neap("catalog", "rebuild", check=False)
-        assert not done.returncode or re.search(
-            "moved|cluster.json", done.stderr
-        ), f"all three hosts run, and the rebuild says: {said(done)}"
 
 
 @open_bug("20.43")

@@ -47,7 +47,7 @@ struct Experiment {
 [[nodiscard]] std::vector<Experiment> Experiments();
 
 // A figure that is known to miss its target, with why. One that gets worse is a new miss.
-// Each bug is in docs/known-issues.md, with an expected failure in test_schedule_limits.py.
+// Each bug is in the README, with an expected failure in test_schedule_limits.py.
 struct KnownMiss {
   std::string_view label;
   double at_most = 0;

@@ -1,0 +1,46 @@
+# The work that has not been released
+
+After 0.4 came partitions, the archive, import, expiring hash fields and faster paths. CI refused that work three times, each time for a different test that failed only now and then.
+Version 0.5 only fixes bugs, so it starts from 41716b6 again.
+
+| commit | holds |
+| --- | --- |
+| 15675624 | all of that work, as one commit, since its own were not recovered. Its journal is the source of this page |
+| 39864d98 | puts the tree back to 41716b6. Revert it to bring the work back |
+
+That work adds to format 4, which has since been released without it. It will need a format of its own, and message types that 0.5 has not taken.
+
+## Its bugs that 0.4 has too
+
+| bug | state |
+| --- | --- |
+| [16.100](bugs/16.100-a-seed-that-did-not-replay.md), [15.30](bugs/15.30-a-channel-that-outlived-its-host.md), [12.84](bugs/12.84-a-fetch-that-waits-for-a-dead-host.md), [14.7](bugs/14.6-limits-of-scripts.md) | Carried over unchanged |
+| 15.31, 15.80, 15.120, 16.52, 16.75, 16.103; 2.4, 11.102, 12.40, 12.41, 12.62, 14.1 | Carried over or built again; search `bugs/` for the id |
+| 15.60, 15.70, 12.81 | Covered by [a rule that needs no detection of a standstill](bugs/20.15-clocks-that-stood-still.md) |
+| 17.62 | Found again, and fixed as 21.50 |
+| 13.2 to 13.6 | **Not yet carried over.** Its `journal/peak-faults.md` has cures. Those of 13.2, 13.3 and 13.6 still missed their aims |
+| 8.52, 11.41, 11.104, 14.3, 14.4, 14.5 | **Not yet carried over.** Its pages in `journal/bugs` have cures |
+| 14.2 | **Not yet carried over.** Its cure is a new kind of log entry |
+| 15.93, 16.85: a restore waits for a host that is cut off, or on probation | Not yet tried on 0.4. The code that it mended is older than the archive |
+| 17.20, 17.60, 17.61, 17.63, 17.64, 16.170 to 16.172: peaks of 2.01, and the costs of 1,200 hosts | Open there, and not yet tried on 0.4, which probably has them |
+| 16.161: late rewrites on a starved machine, at an interval of 8 s | Its experiment showed the same of 0.3 |
+
+**16.175 is not in 0.4.** It was a member of a round of requests that was cancelled while its read went on, and 0.4 has no rounds.
+Its test, `test_forwarded_floods_on_large_values_that_are_not_cached`, passes without its fix, and is kept.
+
+**Seed 11009960** was replayed on 15675624. The simulation had made the pool's only worker garble its patches for good, and no job falls back to a whole file. That is 21.100 here.
+
+## Open in that work alone
+
+| bug or seed | what was seen |
+| --- | --- |
+| 11001166, 11012261 | A hash with expiring fields answers that members "may have been given up". Untraced, and perhaps a loss |
+| 11012951 | A field was served after its end. Untraced |
+| 11004398, 11006025 | A lasting fault stopped writes; an abort in the simulation's `markers.cc`. Untraced, so it is not known whether 0.4 has their causes |
+| `test_splits_lose_nothing_and_leave_nothing_behind` | Now and then a split is refused since a host "would need 0B more" and "has 0B to spare". This caused the last refusal |
+| 17.120 | A host with 1 GiB runs out of memory under bulk writes, where 0.3 did not. Not tried on 0.4 |
+| 16.76 | An overload collapses, above all over TLS |
+| 15.1, 17.121 | Beside a flood, a quiet tenant's p99 is 1.6 times that of 0.3 |
+| 17.2, 16.173 | New commands fail until an upgrade is finished; a restart costs the archive 11 requests for each database |
+
+A second reader found that it had weakened some expected failures rather than fixed them: in `one_way_test`, `crowded_test`, two clock cases and the schedule's limits.
