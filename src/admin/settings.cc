@@ -28,7 +28,14 @@ bool Has(const std::vector<std::string>& families, const std::string& name) {
   return std::ranges::count(families, name) > 0;
 }
 
-Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record) {
+// Empty unless it is a copy that has yet to get its data from another database.
+std::optional<DbId> AwaitedSource(const catalog::Database& record) {
+  if (!record.origin || !record.config.in_sync.empty()) return std::nullopt;
+  return record.origin->source;
+}
+
+Result<> ChangeFamilies(const DatabaseChange& change, bool source_dropped,
+                        catalog::Database& record) {
   engine::Settings& settings = record.settings;
   for (const std::string& name : change.add_families) {
     if (Has(settings.families, name)) continue;
@@ -44,8 +51,9 @@ Result<> ChangeFamilies(const DatabaseChange& change, catalog::Database& record)
     return Fail(ErrorKind::kNotFound, "'{}' has no column family named '{}'", record.name,
                 *change.family);
   }
-  // With its data it takes its source's TTLs, which would undo these.
-  if (record.origin && record.origin->source && record.config.in_sync.empty())
+  // With its data it takes its source's TTLs, which would undo these. No host begins to copy a
+  // source that was dropped.
+  if (AwaitedSource(record) && !source_dropped)
     return NotYet("{} is a copy that has yet to get its data", record.name);
   settings.retention.resize(settings.families.size());
   for (std::size_t i = 0; i < settings.families.size(); ++i) {
@@ -76,19 +84,30 @@ Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& chang
   co_return co_await cluster.Persevere([&] { return CommonTime(cluster); });
 }
 
-Task<Result<catalog::Database>> Change(Cluster& cluster, DbId id, const DatabaseChange& change) {
+Task<Result<catalog::Database>> TryToRecord(Cluster& cluster, const catalog::Database& found,
+                                            const DatabaseChange& change, Instant now) {
+  bool source_dropped = false;
+  if (const std::optional<DbId> id = AwaitedSource(found)) {
+    const Result<catalog::Database> source = co_await cluster.catalog().Get(*id);
+    source_dropped = source && source->dropped;
+  }
+  co_return co_await cluster.catalog().Update(found.id, [&](catalog::Database& record) -> Result<> {
+    NEAP_TRY(StillThere(record));
+    if (change.password) {
+      NEAP_TRY(EndCopying(record));
+      catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
+    }
+    if (change.unpin) record.pinned = false;
+    NEAP_TRY(ChangeFamilies(change, source_dropped, record));
+    return Apply(change.settings, record.settings);
+  });
+}
+
+Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database& found,
+                                       const DatabaseChange& change) {
   NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
   NEAP_CO_LET(catalog::Database changed,
-              co_await cluster.Update(id, [&](catalog::Database& record) -> Result<> {
-                NEAP_TRY(StillThere(record));
-                if (change.password) {
-                  NEAP_TRY(EndCopying(record));
-                  catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
-                }
-                if (change.unpin) record.pinned = false;
-                NEAP_TRY(ChangeFamilies(change, record));
-                return Apply(change.settings, record.settings);
-              }));
+              co_await cluster.Persevere([&] { return TryToRecord(cluster, found, change, now); }));
   NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
   if (!change.add_families.empty())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
@@ -168,7 +187,7 @@ Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string nam
                                                DatabaseChange change) {
   NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_TRY(CheckChange(cluster, change));
-  co_return co_await Change(cluster, found.id, change);
+  co_return co_await Change(cluster, found, change);
 }
 
 Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
@@ -194,7 +213,7 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
   }
   NEAP_CO_TRY(
       co_await ForEach(records.size(), kChangesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-        const Result<catalog::Database> changed = co_await Change(cluster, records[i].id, change);
+        const Result<catalog::Database> changed = co_await Change(cluster, records[i], change);
         if (changed) {
           cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
         } else if (const auto now = co_await cluster.catalog().Get(records[i].id);

@@ -143,12 +143,14 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
   }
 }
 
-Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source) {
+Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source,
+                           Format format) {
   NEAP_CO_LET(const catalog::Database original, co_await catalog.Get(source));
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
   TakeOldExpiries(next.settings, original.settings);
-  TakeTtls(next.settings, original.settings);
+  // Until then a command of an earlier release, which does not wait, may have given it some.
+  if (format >= Format::kV5) TakeTtls(next.settings, original.settings);
   NEAP_CO_LET(const bool clone, co_await IsClone(catalog, copy, original));
   if (clone && !original.dropped) next.passwords = original.passwords;
   if (next.settings == copy.settings && next.passwords == copy.passwords) co_return {};

@@ -36,7 +36,9 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
 
 // A manifest knows families by number. So a copy that has no data yet needs those of its source
 // first, as they are once the source has been exported. It needs their TTLs of that moment
-// too, and a clone its passwords. If the copy lacks any of these, this gives it them and fails.
-Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source);
+// too, from format 5, and a clone its passwords. If the copy lacks any of these, this gives it them
+// and fails.
+Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source,
+                           Format format);
 
 }  // namespace neap::host

@@ -1,6 +1,7 @@
 // A command that is held up, while another changes what it had read.
 #include "admin/sight.h"
 #include "catalog/layout.h"
+#include "host/images.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -64,6 +65,37 @@ TEST_F(CrossingTest, ThoseDoNotUndoATtlThatTheCloneItselfWasGiven) {
   world.RunFor(2s);
   FailNewFiles(0);
   ASSERT_EQ(Finish(), "");
+  world.RunFor(30s);
+  EXPECT_EQ(RetentionOfCopy().max_ttl, 1h);
+}
+
+// Bug 21.92.
+TEST_F(CrossingTest, NorOneFromAnEarlierReleaseWhichDoesNotWait) {
+  HoldUpAClone();
+  Kill({0, 1, 2, 3, 4});
+  catalog::Catalog& catalog = rig.admin().catalog();
+  const DbId id = rig.Must(catalog.Find("copy")).id;
+  const catalog::Database copy = rig.Must(catalog.Update(id, [](catalog::Database& record) {
+    record.settings.retention = {{.max_ttl = 1h}};
+    return Result<>();
+  }));
+  EXPECT_EQ(Refusal(host::MatchSource(catalog, copy, Rig::kDb, Format::kV4)), "");
+  EXPECT_EQ(rig.Must(catalog.Get(id)).settings.retention, copy.settings.retention);
+}
+
+// Bug 21.91.
+TEST_F(CrossingTest, AChangeOfTtlsDoesNotWaitForACloneWhoseSourceIsDropped) {
+  HoldUpAClone();
+  rig.desk().LosePower();
+  rig.Reconnect();
+  Begin(ChangeDatabase(rig.admin(), "copy", {.max_ttl = 2h}));
+  world.RunFor(2s);
+  ASSERT_FALSE(refusal);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  FailNewFiles(0);
+  EXPECT_EQ(Finish(), "");
+  EXPECT_THAT(rig.Must(ChangeAllDatabases(rig.admin(), {.max_ttl = 1h})).failed,
+              testing::IsEmpty());
   world.RunFor(30s);
   EXPECT_EQ(RetentionOfCopy().max_ttl, 1h);
 }
