@@ -10,7 +10,7 @@
 
 | state | how it shows | commands that need the catalog |
 | --- | --- | --- |
-| blank | no settings, database or mark of a rebuild | ask the hosts, and are refused if those have a replica, settings or a node that it lacks, or if none answers and some are not listed |
+| blank | no settings, database or mark of a rebuild | ask the hosts, and are refused if those have a replica, settings or a node that it lacks, or if [too few answer](21.90-a-blank-host-opened-the-gate.md) and some are not listed |
 | rebuilding | every name is reserved, and there is no mark | are refused |
 | partial | every name is reserved, with the mark | run, within the limits that they had |
 | whole | otherwise | run |

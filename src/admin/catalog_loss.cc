@@ -12,6 +12,9 @@ namespace {
 using catalog::Wholeness;
 
 constexpr const char* kRemedy = "Run `neap catalog rebuild`";
+constexpr const char* kInDoubt =
+    "is empty, and no host answers that can say whether it was lost. Start the hosts and, if it "
+    "was, run `neap catalog rebuild`";
 
 // Empty if they have nothing that a blank catalog lacks.
 Task<Result<std::string>> WhatHostsHave(Cluster& cluster, const Survey& survey,
@@ -29,6 +32,19 @@ Task<Result<std::string>> WhatHostsHave(Cluster& cluster, const Survey& survey,
   co_return "";
 }
 
+// A host on a new disk has nothing either, and the databases may be on silent hosts that the
+// catalog never knew. Those have yet to start, unless more disks were lost than a database can
+// survive.
+bool EnoughAnswer(Cluster& cluster, const Survey& survey) {
+  std::size_t answers = 0;
+  bool any_unknown = false;
+  for (const HostView& host : survey.hosts) {
+    answers += host.report ? 1 : 0;
+    any_unknown |= !host.report && !cluster.directory().Knows(host.node.name);
+  }
+  return !any_unknown || answers >= survey.settings.replicas;
+}
+
 }  // namespace
 
 Task<Result<std::string>> FindLoss(Cluster& cluster, const Survey& survey,
@@ -41,14 +57,7 @@ Task<Result<std::string>> FindLoss(Cluster& cluster, const Survey& survey,
     co_return fmt::format("was lost, and its rebuild was cut off or is running. {}", kRemedy);
   if (wholeness != Wholeness::kBlank) co_return "";
   if (!lacking.empty()) co_return fmt::format("was lost: it lacks {}. {}", lacking, kRemedy);
-  const auto answers = [](const HostView& host) { return host.report.has_value(); };
-  const auto listed = [&](const HostView& host) {
-    return cluster.directory().Knows(host.node.name);
-  };
-  if (std::ranges::any_of(survey.hosts, answers) || std::ranges::all_of(survey.hosts, listed))
-    co_return "";
-  co_return "is empty, and no host answers to say whether it was lost. Start the hosts and, if it "
-            "was, run `neap catalog rebuild`";
+  co_return EnoughAnswer(cluster, survey) ? "" : kInDoubt;
 }
 
 Task<Result<>> CheckNotLost(Cluster& cluster) {
@@ -65,7 +74,7 @@ Task<Result<>> CheckNotLost(Cluster& cluster) {
 
 Result<> CheckSettingsKnown(const Survey& survey) {
   NEAP_TRY(CheckAnyAnswer(survey));
-  if (survey.settings_known) return {};
+  if (survey.settings_known && survey.loss != kInDoubt) return {};
   return Fail(ErrorKind::kUnavailable, "no host tells of the cluster's settings, and {}",
               survey.catalog ? "the catalog " + survey.loss : survey.catalog.error().message);
 }

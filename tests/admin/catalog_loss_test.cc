@@ -1,4 +1,5 @@
 // Commands while the catalog is empty or partly rebuilt, and what a rebuild must ask the hosts.
+#include "admin/catalog_loss.h"
 #include "admin/settings.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
@@ -92,6 +93,35 @@ TEST_F(CatalogLossTest, NorIfNoHostIsThereToTellOfTheLoss) {
   Kill({0, 1, 2, 3, 4});
   LoseTheCatalog();
   EXPECT_THAT(Refusal(RemoveNode(Operator(), "host-4", Wiped{true})), HasSubstr("no host answers"));
+}
+
+// Bug 21.90.
+TEST_F(CatalogLossTest, NorIfThoseThatAnswerAreOnNewDisks) {
+  SetReplicas(4);
+  world.RunFor(10s);
+  Kill({0, 1, 2, 3, 4});
+  LoseTheCatalog();
+  for (const std::size_t host : {3, 4}) {
+    rig.machine(host).disk().Restore({});
+    Start({host});
+    admin::Cluster& cluster = Operator();
+    EXPECT_FALSE(CheckSettingsKnown(world.Run(SurveyNodes(cluster))));
+    EXPECT_THAT(
+        Refusal(StoreSettings(cluster, [&] { return cluster.catalog().SetPoolPaused(true); })),
+        HasSubstr("catalog rebuild"));
+    EXPECT_THAT(Create({.names = {"acme"}}), HasSubstr("catalog rebuild"));
+  }
+  Start({0, 1, 2});
+  EXPECT_EQ(Rebuild().databases, 1);
+  EXPECT_EQ(Replicas(), 4);
+}
+
+TEST_F(CatalogLossTest, ANewClusterIsUsableBeforeItsLastHostsHaveStarted) {
+  Kill({0, 1, 2, 3, 4});
+  LoseTheCatalog();
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).disk().Restore({});
+  Start({0, 1, 2});
+  EXPECT_EQ(Create({.names = {"fresh"}}), "");
 }
 
 // Bug 20.32.
