@@ -23,5 +23,6 @@ It now keeps the keys themselves, up to 16 KiB of those under 256 bytes, and onl
 **The script** was late, and not for the move. That database has a memtable of 1 MiB in the audit, and took writes of 1.4, 4.1 and 3.6 MB within two seconds. The second was answered 1.6 s after the script was sent, and
 a writer waits while [three memtables' worth is unflushed](../../docs/engine.md#slowing-writers). Later reads show that the script took effect. Three seconds earlier, with no move under way, another large write there had taken 2.0 s.
 A request may take 4 s, and a third of the audit's connections wait for 2. The audit is unchanged, so on a busy machine it can report this again.
+`AStarvedMachine.ShouldAnswerAScriptOfMegabytesWithinTwoSeconds` shows it with slow disks, and is expected to fail.
 
 **Wrong guesses.** That the handover had paused the database, or that commits were waiting for the drained host. There was no handover in that time, and edits kept committing.

@@ -24,6 +24,7 @@ It is counted before the limit too, since the limit may come between the two wri
 **Cost.** A few comparisons for each write. A database whose workers file jobs and never finish them can pass its quota by the size of its lists.
 
 **What is left.** A worker that starts at the quota can't register, and so takes nothing. A new primary knows of no pops, so it files only 8 KiB of jobs that were popped before it led.
+Each has a test in `WorkersAtTheQuota` that is expected to fail.
 
 **Why it was missed.** The simulation's workers take a job with one command, and no test ran a real worker at the quota.
 

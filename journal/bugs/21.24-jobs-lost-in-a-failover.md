@@ -22,6 +22,7 @@ if no primary can be reached, where it could come after 0.2 s.
 so to put the job back would hand some out twice. Redis loses the job too.
 
 **What is left.** An outage of over 4 s gives the second write `TRYAGAIN`, and these workers exit on that as well. Holding it for longer would make stock clients resend.
+`Outcomes.APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest` shows that, and is expected to fail.
 
 **Why it was missed.** `outcome unknown` breaks no promise of the protocol, which is all that the simulation and the audit judge. The applications' tests failed over idle workers.
 

@@ -7,6 +7,7 @@ The simulation allows errors and delays during faults, and its clients neither a
 
 **21.70.** One backup was near and one 75 ms away. When the near one stopped, each `SET EX` in flight got `outcome unknown`. Its life had started by the near one's reading, which the far one could never bear out.
 A life now starts late enough for any in-sync backup whose round trips usually take over 50 ms, by up to 0.1 s. That covers one that is about 130 ms away; with a farther one such writes still fail.
+`Standstill.ShouldNotBeSuspectedOfAStillFartherBackupAsTheNearOneGoes` shows that at 160 ms, and is expected to fail.
 Beside a backup that is over 30 ms away, reads of keys that have an end go to the loop. The test is `Standstill.NorOfADistantBackupAsTheNearOneGoes`.
 
 **21.74.** As a delay ended, `TIME` was ahead by that delay, and then went back. The wait of [21.1](21.1-a-life-that-began-as-a-delay-ended.md) now covers reads too.

@@ -388,6 +388,24 @@ TEST_F(Folders, OneThatIsStuckAtTheStartShouldNotHoldUpTheOther) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "bug 10.22", "bug 10.22");
 }
 
+// No replica is made anew in its own host's other folder, or on a host that is being drained.
+TEST_F(Folders, OneThatFailsShouldNotStopTwoReplicasWhileTheOnlyOtherHostDrains) {
+  cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-0"}; });
+  ASSERT_TRUE(cluster.Settle());
+  ASSERT_TRUE(world.Run(catalog.SetDraining("host-2", true)));
+  world.RunFor(10s);
+  disk(0).RemoveAll("");
+  world.RunFor(1min);
+  const std::string reply = cluster.Do(1, {"SET", "k", "v"});
+  EXPECT_THAT(reply, testing::AnyOf("OK", HasSubstr("waiting for host-0")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "OK") << "bug 11.14", "bug 11.14");
+
+  ASSERT_TRUE(world.Run(catalog.SetDraining("host-2", false)));
+  world.RunFor(20s);
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  cluster.ExpectFilled(1, kKeys, "acme");
+}
+
 TEST_F(Folders, ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll) {
   Restart({0, 1, 2});
   cluster.machine(0).Kill();

@@ -1,5 +1,6 @@
 // Writes that another host has forwarded to a primary that then dies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -60,6 +61,29 @@ TEST_P(Outcomes, SoIsAWriteThatIsLoggedInParts) {
     EXPECT_EQ(story.client.Receive(), "600000") << ToSeconds(offset);
     EXPECT_EQ(story.client.Do({"STRLEN", "large"}), "600000") << ToSeconds(offset);
   }
+}
+
+// Celery and RQ record a job with a second write. If that fails, they exit with the only copy.
+TEST_P(Outcomes, APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest) {
+  Failover story(GetParam());
+  Cluster& cluster = story.cluster;
+  ASSERT_EQ(story.client.Do({"LPOP", "jobs"}), "a");
+  const auto reach_catalog = [&](bool reachable) {
+    for (const std::size_t host : {1, 2, 3}) {
+      cluster.machine(host).consensus().conditions().reachable = reachable;
+    }
+  };
+  reach_catalog(false);
+  cluster.machine(0).Kill();
+  cluster.world().RunFor(100ms);
+  story.client.Send({"HSET", "unacked", "tag", "a"});
+  cluster.world().RunFor(6s);
+  reach_catalog(true);
+  const std::string reply = story.client.Receive();
+  EXPECT_THAT(reply, testing::AnyOf("1", testing::StartsWith("-TRYAGAIN")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "1") << "bug 21.24", "bug 21.24");
+  cluster.world().RunFor(10s);
+  EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
 }
 
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));

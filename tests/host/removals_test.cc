@@ -1,5 +1,6 @@
 // On a full disk, and far past its quota, a database takes whatever leaves no more of it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -57,8 +58,8 @@ class Removals : public testing::TestWithParam<bool> {
   }
 
   // The reply to EXEC.
-  std::string DoBlock(const std::vector<Command>& commands) {
-    Tenant client(cluster_, laptop_, 0);
+  std::string DoBlock(const std::vector<Command>& commands, std::size_t host = 0) {
+    Tenant client(cluster_, laptop_, host);
     client.Do({"MULTI"});
     for (const Command& command : commands) client.Do(command);
     return client.Do({"EXEC"});
@@ -230,6 +231,39 @@ TEST_P(Removals, AreNoExcuseToStoreAValueAgainWithoutEnd) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FullDiskOrQuota, Removals, testing::Bool());
+
+class WorkersAtTheQuota : public Removals {};
+
+// RQ's worker registers itself before it takes a job.
+TEST_P(WorkersAtTheQuota, ShouldBeAbleToStart) {
+  const std::string reply = DoBlock(
+      {{"HSET", "rq:worker:new", "queues", "list"}, {"SADD", "rq:workers", "rq:worker:new"}});
+  EXPECT_THAT(reply, testing::AnyOf("[1 1]", testing::HasSubstr("its limit")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1 1]") << "bug 14.1", "bug 14.1");
+}
+
+TEST_P(WorkersAtTheQuota, ShouldFileALargeJobThatWasPoppedBeforeAFailover) {
+  const std::string job(10'000, 'j');
+  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = 0; });
+  cluster_.world().RunFor(1s);
+  ASSERT_EQ(Do({"RPUSH", "jobs", job, job}), "2");
+  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = 1; });
+  cluster_.world().RunFor(1s);
+  const auto file = [&](const std::string& tag) {
+    return DoBlock({{"ZADD", "index", "1", tag}, {"HSET", "unacked", tag, job}}, /*host=*/1);
+  };
+  ASSERT_EQ(Do({"LPOP", "jobs"}), job);
+  ASSERT_EQ(file("first"), "[1 1]");
+
+  ASSERT_EQ(Do({"LPOP", "jobs"}), job);
+  cluster_.machine(0).Kill();
+  cluster_.world().RunFor(3s);
+  const std::string reply = file("second");
+  EXPECT_THAT(reply, testing::AnyOf("[1 1]", testing::HasSubstr("its limit")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1 1]") << "bug 14.1", "bug 14.1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Quota, WorkersAtTheQuota, testing::Values(false));
 
 }  // namespace
 }  // namespace neap::host

@@ -239,6 +239,18 @@ TEST_F(Standstill, NorOfADistantBackupAsTheNearOneGoes) {
   EXPECT_EQ(AskAndJudge(), 2);
 }
 
+TEST_F(Standstill, ShouldNotBeSuspectedOfAStillFartherBackupAsTheNearOneGoes) {
+  SetLatency(2, 160ms);
+  runtime(2).SetClockError(175ms);
+  world.RunFor(10s);
+  Prepare(30min);
+  ASSERT_EQ(AskAndJudge(), 2);
+  ASSERT_EQ(cluster.InSync().size(), 3);
+  runtime(1).Pause();
+  const int answered = AskAndJudge();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.70", "bug 21.70");
+}
+
 TEST_F(Standstill, ShouldNotBeSuspectedOfAClockThatHasBeenOutvoted) {
   runtime(1).SetClockError(1h);
   world.RunFor(4s);
