@@ -8,7 +8,7 @@ A model that had written none of Neap checked 41716b6 against the 145 promises o
 | run | what | result |
 | --- | --- | --- |
 | `tools.check.promises`, seeds 2101, 2102, and 2103 upgrading from 0.3 (the "trials") | 841,208 requests, 29 million reads in floods, 323 faults | 76 of its 90 held in each, and none broke |
-| a load with hard faults aimed at primaries: seeds 2111 (2 replicas), 2112 (4), 2113 (3, clock steps), 2116 (1), 2118 (2, with 15 emptied or rolled-back disks) | about 625,000 appends and reads, beside locks, queues, `WATCH` and messages; kills, pauses, one-way cuts, delays, moves | nothing lost, doubled, stale or out of order. In 2116, nine reads got a lock up to 2.7 s after its end. That run stopped an only clock, which is excused; I did not trace them to it |
+| a load with hard faults aimed at primaries: seeds 2111 (2 replicas), 2112 (4), 2113 (3, clock steps), 2116 (1), 2118 (2, with 15 emptied or rolled-back disks) | about 625,000 appends and reads, beside locks, queues, `WATCH` and messages; kills, pauses, one-way cuts, delays, moves | nothing lost, doubled, stale or out of order. In 2116, nine reads got a lock up to 2.7 s after its end. That run stopped an only clock, which is excused; they were not traced to it |
 | the same with gentle ones: 2114 (5), 2115 (2), 2117 (1) | about 280,000; moves, drains, new families, and SIGTERM with 5 | none failed through another host, but with one replica `--add-family` twice gave `outcome unknown`, probably for 20.45's reason |
 | power cuts | 23 cuts under load, and more after commands, on real ext4 | held |
 | reads during a stalled commit | 30 kinds of write, flushed and not, against 78 reads | none of 3,116 early replies showed an uncommitted write |

@@ -12,7 +12,11 @@ class Counting : public testing::Test {
   // Several pages, with "a" before them all and "z" after.
   static constexpr int kKeys = 30'000;
 
-  Counting() {
+  explicit Counting(void (*set_up)(catalog::Database&) = nullptr) {
+    if (set_up != nullptr) {
+      cluster_.Change(set_up);
+      world_.RunFor(1s);
+    }
     const char* const fill = "for i = 1, 5000 do redis.call('SET', 'm' .. ARGV[1] + i, 1) end";
     for (int first = 0; first < kKeys; first += 5000) {
       client_.Do({"EVAL", fill, "0", std::to_string(first)});
@@ -148,13 +152,17 @@ TEST_F(Counting, KeysThatExpireTogetherAreCountedTogether) {
   EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys - 1));
 }
 
-TEST_F(Counting, ASlowCountKeepsNoFileFromAPurge) {
-  cluster_.Change([](catalog::Database& record) {
-    record.settings.compression = Compression::kNone;
-    record.settings.interval = 1h;
-    record.settings.slice_bytes = kGiB;
-  });
-  world_.RunFor(1s);
+class CountingOneSlice : public Counting {
+ protected:
+  CountingOneSlice()
+      : Counting([](catalog::Database& record) {
+          record.settings.compression = Compression::kNone;
+          record.settings.interval = 1h;
+          record.settings.slice_bytes = kGiB;
+        }) {}
+};
+
+TEST_F(CountingOneSlice, ASlowCountKeepsNoFileFromAPurge) {
   Flush();
   ASSERT_EQ(client_.Do({"SET", "m1", "2"}), "OK");  // Or the run's summary would have the count.
   const engine::Tally begun = Step("");
