@@ -27,3 +27,36 @@ so to put the job back would hand some out twice. Redis loses the job too.
 **Why it was missed.** `outcome unknown` breaks no promise of the protocol, which is all that the simulation and the audit judge. The applications' tests failed over idle workers.
 
 **Tests.** `Outcomes` and `LostReceipts` in `host_test`.
+
+## 21.110: a write after a long job still gets `outcome unknown` (open)
+
+**Found by.** A test of this fix, by a model that had not written it.
+
+**How it showed.** A worker popped a job, worked for 10 s, and recorded it just after the primary froze, while another host forwarded 20 writes a second. It got `outcome unknown`,
+and the write was not done. A job of 2 s was enough if the other client's replies had 100 KB each.
+
+**Cause.** `WriteTag::after` comes from the host's last forwarded reply, however old. Receipts that were dropped before the write was even sent then make `CompleteAfter` false.
+
+**Fix.** None has been tried.
+
+**Tests.** The two `DroppedReceipts` tests in `host_test`, which are expected to fail.
+
+## 21.111: a primary that has the receipt says `outcome unknown` (open)
+
+**Found by.** A test of this fix, by a model that had not written it.
+
+**How it showed.** No node failed, but the forwarder's link was reset while a logged write was unanswered. `SET lock v NX EX 60` got `outcome unknown`, and had the lock.
+`LPOP` got that error if a backup took 0.5 s to acknowledge. The pop then committed, so the job was lost.
+
+**Cause.** Only a backup clears a receipt's `right_until`, so the primary never tells a result of its own that rests on the time. And the read in `OutcomeFinder::FindHere` observes no key,
+so it does not wait for the entry, and a receipt that has yet to commit gives a final `kUnknown`.
+
+**Fix.** None has been tried.
+
+**Tests.** The two `HeldReceipts` tests in `host_test`, which are expected to fail.
+
+## Untried leads
+
+- `Receipts::Take` trusts one backup's raw wall clock.
+- Receipts have no memory budget for the whole host.
+- A resend just under 4 s may stretch a request to about 8 s.

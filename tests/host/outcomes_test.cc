@@ -104,5 +104,73 @@ TEST(LostReceipts, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
 }
 
+// A worker pops a job, and records it just after the primary froze. While it works, another host
+// forwards 20 writes a second.
+std::string RecordAfterJob(std::size_t forwarder, Duration job, std::size_t other_reply_bytes) {
+  Failover story(forwarder);
+  Cluster& cluster = story.cluster;
+  Tenant other(cluster, cluster.world().AddMachine("other"), forwarder == 2 ? 1 : 2);
+  EXPECT_EQ(story.client.Do({"LPOP", "jobs"}), "a");
+  for (Duration worked{}; worked < job; worked += 50ms) {
+    other.Do({"GETSET", "other", std::string(other_reply_bytes, 'v')});
+    cluster.world().RunFor(50ms);
+  }
+  cluster.machine(0).runtime().Pause();
+  std::string reply = story.client.Do({"HSET", "done", "tag", "a"});
+  EXPECT_THAT(reply, testing::AnyOf("1", HasSubstr("outcome unknown")));
+  EXPECT_EQ(story.client.Do({"HLEN", "done"}), reply == "1" ? "1" : "0");
+  cluster.machine(0).runtime().Resume();
+  return reply;
+}
+
+TEST(DroppedReceipts, AWriteAfterALongJobShouldBeSentAgain) {
+  std::vector<std::string> replies;
+  for (const std::size_t forwarder : {1, 2, 3}) {
+    EXPECT_EQ(RecordAfterJob(forwarder, 2s, 1), "1");
+    replies.push_back(RecordAfterJob(forwarder, 10s, 1));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, testing::Each("1")) << "bug 21.110", "bug 21.110");
+}
+
+TEST(DroppedReceipts, AWriteAfterOthersLargeRepliesShouldBeSentAgain) {
+  const std::string reply = RecordAfterJob(3, 2s, 100'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "1") << "bug 21.110", "bug 21.110");
+}
+
+std::string LockAcrossReset(const std::vector<std::string>& command, Duration offset) {
+  Failover story(3);
+  story.client.Send(command);
+  story.cluster.world().RunFor(offset);
+  story.cluster.machine(0).network().ResetConnections();
+  std::string reply = story.client.Receive();
+  EXPECT_THAT(reply, testing::AnyOf("OK", HasSubstr("outcome unknown")));
+  EXPECT_EQ(story.client.Do({"GET", "lock"}), "v");
+  return reply;
+}
+
+TEST(HeldReceipts, ALockWithATtlShouldBeAnsweredAfterAReset) {
+  std::vector<std::string> replies;
+  for (Duration offset{}; offset < 8ms; offset += 500us) {
+    EXPECT_EQ(LockAcrossReset({"SET", "lock", "v", "NX"}, offset), "OK");
+    replies.push_back(LockAcrossReset({"SET", "lock", "v", "NX", "EX", "60"}, offset));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, testing::Each("OK")) << "bug 21.111", "bug 21.111");
+}
+
+TEST(HeldReceipts, APopThatCommitsSlowlyShouldBeAnsweredAfterAReset) {
+  Failover story(3);
+  Cluster& cluster = story.cluster;
+  cluster.machine(2).disk().conditions().sync_latency = {500ms, 500ms};
+  story.client.Send({"LPOP", "jobs"});
+  cluster.world().RunFor(20ms);
+  cluster.machine(0).network().ResetConnections();
+  const std::string reply = story.client.Receive();
+  EXPECT_THAT(reply, testing::AnyOf("a", HasSubstr("outcome unknown")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "a") << "bug 21.111", "bug 21.111");
+  cluster.world().RunFor(2s);
+  EXPECT_NE(cluster.replica(0).primary(), nullptr);
+  EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
+}
+
 }  // namespace
 }  // namespace neap::host
