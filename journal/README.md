@@ -116,6 +116,6 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Folders, receipts and the migration](checks-of-format-4-folders.md) | A second reader aims at where features meet | Four faults in the log that is set aside |
 | [Checks of format 4: tenants](checks-of-format-4-tenants.md) | Read each fix for ways to break it, and try those | Four bugs that faults did not find |
 | [Clocks and confirmed reads](checks-of-format-4-time.md) | Step and stop the clocks of real processes | Four faults mended, one that stays, and three tests made strict again |
-| [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | About forty bugs, a dozen of them caused by fixes |
+| [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |

@@ -99,7 +99,7 @@ These were the first to have confirmed reads, pauses with clocks that stand stil
 | f1d18c1 | 4020000 to 4021249 | 4020164: a refused script kept its write, [12.82](bugs/12.82-half-a-script-in-a-salvage.md). 4021191: a removal was not synced, [12.83](bugs/12.83-an-unsynced-bar.md). Both fixed |
 | 4b024c1 | 4030000 to 4030999 | none |
 | b414a03 | 4040000 to 4042249 | none |
-| 19fc9c7 | 5000000 to 5001999 | 5001060: a database waited for over 20 s for its second copy, [12.84](bugs/12.84-a-fetch-that-waits-for-a-dead-host.md). Open |
+| 19fc9c7 | 5000000 to 5001999 | 5001060: a database waited for over 20 s for its second copy, [12.84](bugs/12.84-a-fetch-that-waits-for-a-dead-host.md) |
 
 None lost a write, and one of the 10,000 failed by lateness or a slow recovery. About one in 1,400 did at c50e703. No seed of 11.12 to 11.14 was traced again, so that does not show them fixed.
 

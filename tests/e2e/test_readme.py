@@ -38,7 +38,7 @@ def test_its_shell_session_runs(tmp_path, port, page, says):
 
 
 def test_its_make_targets_exist():
-    targets = set(re.findall(r"(?:^    |`)make (\w+)", README, re.MULTILINE))
+    targets = set(re.findall(r"(?:^    |`)make ([\w-]+)", README, re.MULTILINE))
     assert {"demo", "test"} <= targets
     subprocess.run(["make", "--dry-run", *targets], cwd=ROOT, check=True, capture_output=True)
 

@@ -1,0 +1,16 @@
+# 20.44: a host disowns the folder that it last ran on
+
+**Open.** No fix has been built. **Found by** the simulation, on seeds 27013112 and 27013422 of 41716b6.
+
+**How it showed.** One of a host's two folders had lost both labels, and the other gave errors. The host gave the first a new id, and was in sync there.
+At its next start the other's label did not list that id, so it gave the folder up, and a database stayed down.
+
+**Cause.** `Volumes::CallRoll` takes a label that it can't read for one that lists no folder.
+
+| option | drawback |
+| --- | --- |
+| Decline a folder with no label while no label can be read and one folder has failed | A new host with one dead disk could not start |
+| The same, only if the catalog's `Folders` has several for this host | A lost catalog shows nothing |
+| At the next start, accept the folder if the catalog says that the host last ran on it | `Volumes::Open` must work without the catalog |
+
+**Test.** `test_a_host_disowns_the_folder_that_it_last_ran_on` in `tests/known_issues` is expected to fail.
