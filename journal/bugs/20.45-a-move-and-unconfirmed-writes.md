@@ -8,4 +8,4 @@
 
 **Fix.** `Primary::Pause` waits until every write that it has logged is answered, within the same 2 s.
 
-**Test.** `ConfirmedReads.AMoveWaitsForThoseOfWritesThatHaveCommitted`. The simulation's disks are slower than its links, so there the heartbeat came first.
+**Test.** `Confirmations.AMoveWaitsForThoseOfWritesThatHaveCommitted`. The simulation's disks are slower than its links, so there the heartbeat came first.

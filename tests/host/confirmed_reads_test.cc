@@ -145,33 +145,23 @@ TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
   EXPECT_LT(world.elapsed() - asked, 15ms);
 }
 
-// On a distant link, a write's heartbeat leaves a little after the write.
-TEST_P(ConfirmedReads, AMoveWaitsForThoseOfWritesThatHaveCommitted) {
-  for (const std::size_t host : {0, 1, 2}) {
-    cluster.machine(host).disk().conditions().sync_latency = {1us, 1us};
-    cluster.machine(host).disk().conditions().latency = {1us, 1us};
-    cluster.machine(host).consensus().conditions().latency = {1us, 1us};
-  }
-  Scope writers;
-  for (int writer = 0; writer < 10; ++writer) {
-    writers.Spawn([](Cluster& to, io::Runtime& runtime) -> Task<> {
-      while (!HasFailure()) {
-        co_await io::Sleep(runtime, runtime.random().Between(0us, 200us));
-        std::vector<std::string> command{"INCR", "n"};
-        const std::string reply = co_await to.Send(0, std::move(command));
-        EXPECT_THAT(reply, testing::Not(HasSubstr("outcome unknown")));
-      }
-    }(cluster, outside.runtime()));
-  }
-  for (const std::size_t host : {1, 2}) {
-    cluster.machine(host).network().conditions().latency = {50ms, 200ms};
-  }
-  for (int move = 0; move < 30; ++move) {
-    world.RunFor(1s);
-    cluster.Change(
-        [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
-    ASSERT_TRUE(cluster.Settle());
-  }
+// Here a write's time must be borne out by a distant host that has no replica.
+TEST(Confirmations, AMoveWaitsForThoseOfWritesThatHaveCommitted) {
+  Cluster cluster(4);
+  sim::World& world = cluster.world();
+  cluster.machine(2).Kill();
+  cluster.machine(1).runtime().SetClockError(3s);
+  cluster.machine(3).network().conditions().latency = {400ms, 400ms};
+  world.RunFor(10s);
+  sim::Machine& outside = world.AddMachine("writer");
+  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
+  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", kLimit)));
+  client.Send({"SET", "k", "v", "EX", "100"});
+  world.RunFor(10ms);
+  cluster.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+  EXPECT_EQ(world.Run(client.Receive(kLimit)).value().text, "OK");
+  world.RunFor(100ms);
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
 }
 
 TEST_P(ConfirmedReads, ByLeaseTheyWaitForNone) {
