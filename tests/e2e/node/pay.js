@@ -1,7 +1,7 @@
 // node pay.js LIBRARY DATABASE PASSWORD ADDRESS...
 //
-// Makes payments with WATCH and MULTI, set up as docs/tenants.md says, until it is killed. It prints
-// the number of each that is confirmed, and repeats only one that its library says was aborted.
+// Makes payments with WATCH and MULTI, set up as docs/tenants.md says, until it is killed.
+// It prints each confirmed one's number, and repeats only those that its library says aborted.
 import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 import { createClient, WatchError } from "redis";
@@ -10,7 +10,8 @@ const [library, username, password, ...addresses] = process.argv.slice(2);
 const ignore = () => {};
 let numbers = 0;
 let connections = 0;
-const nextUrl = () => `redis://${username}:${password}@${addresses[connections++ % addresses.length]}`;
+const nextUrl = () =>
+  `redis://${username}:${password}@${addresses[connections++ % addresses.length]}`;
 
 const { open, close } = {
   ioredis: {
