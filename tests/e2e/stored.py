@@ -2,10 +2,10 @@
 
 When a format gets a new version, add a sample beside the old ones, which must never change:
 
-    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/5
+    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/6
 
 Version 0.1 wrote "1", 0.2 wrote "2-released", and so on to "4-released". Builds on the way to
-those wrote "2" and "3".
+a release wrote "2", "3" and "5".
 """
 
 import base64
