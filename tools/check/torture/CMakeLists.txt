@@ -1,4 +1,4 @@
-neap_part(torture USES neap_insight neap_audit neap_sim)
+neap_part(torture LONG_TESTS USES neap_insight neap_audit neap_sim)
 
 find_package(CLI11 REQUIRED)
 add_executable(torture main.cc)
