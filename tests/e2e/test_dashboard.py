@@ -15,7 +15,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from harness import refusal
+from harness import PASSWORD, refusal
 from tenants import fill, in_background
 from tools.local_cluster import wait_until
 
@@ -157,6 +157,30 @@ def test_every_database_of_a_dead_host_can_be_found_also_on_a_phone(start_cluste
         assert browser.execute_script("""
             const why = document.getElementById("why");
             return why.scrollWidth <= why.clientWidth && document.body.scrollWidth <= 390;""")
+
+
+def test_pages_show_each_database_once_while_their_order_changes(cluster, port, browser):
+    names = [f"t{number:02}" for number in range(25)]
+    cluster.run("db", "create", *names, "--password", PASSWORD)
+    with dashboard(cluster, port) as link:
+        browser.get(link)
+        wait_until(lambda: text(browser, "matches").startswith("1 to 20 of 25:"))
+        # A page that is hidden is not refreshed, just as between two refreshes.
+        browser.execute_script("Object.defineProperty(document, 'hidden', {value: true})")
+        grown = max(set(names) - set(listed(browser)))
+        fill(cluster.redis(grown), 100, 1000)
+
+        def largest():
+            cluster.opener.open(link + "fleet", timeout=30).close()
+            with cluster.opener.open(link + "search", timeout=30) as found:
+                return json.load(found)["databases"][0]["name"]
+
+        wait_until(lambda: largest() == grown)
+        first_page = browser.execute_script("""
+            document.getElementById("next").click();
+            return [...document.querySelectorAll("#databases button")].map(b => b.textContent)""")
+        wait_until(lambda: text(browser, "matches").startswith("21 to 25 of 25:"))
+        assert sorted(first_page + listed(browser)) == names
 
 
 def test_it_keeps_the_focus_and_says_why_its_figures_are_old(start_cluster, port, browser):

@@ -15,6 +15,7 @@
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/dashboard/files.h"
+#include "cli/dashboard/listings.h"
 #include "cli/operate/insight_output.h"
 #include "insight/doctor.h"
 #include "os/address.h"
@@ -127,6 +128,11 @@ Task<> AwaitStall(io::Runtime& runtime) {
 
 using Query = std::map<std::string, std::string>;
 
+std::uint32_t NumberIn(const std::string& text) {
+  std::uint32_t number = 0;
+  return absl::SimpleAtoi(text, &number) ? number : 0;
+}
+
 class Dashboard {
  public:
   Dashboard(admin::Cluster& cluster, std::string root)
@@ -203,7 +209,7 @@ class Dashboard {
   }
 
   // An exact match comes first, then those in trouble, then the largest.
-  Task<Result<Json>> Search(Query& query) {
+  std::vector<DbId> Match(Query& query) const {
     const std::string part = absl::AsciiStrToLower(query["name"]);
     const std::string& host = query["host"];
     const auto in_state = [&wanted = query["state"]](State state) {
@@ -222,19 +228,33 @@ class Dashboard {
                            &view);
     }
     std::ranges::sort(matches);
-    const std::size_t last_page = (std::max<std::size_t>(matches.size(), 1) - 1) / kListedOnAPage;
-    std::size_t page = 0;
-    page = absl::SimpleAtoi(query["page"], &page) ? std::min(page, last_page) : 0;
+    std::vector<DbId> ids;
+    ids.reserve(matches.size());
+    for (const auto& [inexact, state, order, view] : matches) ids.push_back(view->record.id);
+    return ids;
+  }
+
+  // A walk whose listing is no longer kept begins again.
+  Task<Result<Json>> Search(Query& query) {
+    std::size_t page = NumberIn(query["page"]);
+    const dashboard::Listing* const walked = listings_.Use(NumberIn(query["listing"]));
+    if (walked == nullptr || page * kListedOnAPage >= walked->databases.size()) page = 0;
+    const auto& [number, matches] = page > 0 ? *walked : listings_.Keep(Match(query));
     const std::size_t first = page * kListedOnAPage;
+    const std::size_t last = std::min(first + kListedOnAPage, matches.size());
     Json json = {{"matches", matches.size()},
+                 {"listing", number},
                  {"page", page},
                  {"first", first},
+                 {"last", last},
                  {"databases", Json::array()}};
     std::vector<State> states;
     std::vector<Task<DatabaseView>> noting;
-    for (const auto& [inexact, state, order, view] :
-         std::span(matches).subspan(first, std::min(kListedOnAPage, matches.size() - first))) {
-      states.push_back(state);
+    for (const DbId id : std::span(matches).subspan(first, last - first)) {
+      const auto view = std::ranges::find(survey_.databases, id,
+                                          [](const DatabaseView& one) { return one.record.id; });
+      if (view == survey_.databases.end()) continue;
+      states.push_back(StatesOf(*view).front());
       noting.push_back(admin::WithStandingFigure(cluster_, *view));
     }
     const std::vector<DatabaseView> listed = co_await WhenAll(std::move(noting));
@@ -267,6 +287,7 @@ class Dashboard {
   Uptime next_look_{};
   Uptime current_until_{};
   admin::Survey survey_;
+  dashboard::Listings listings_;
   Result<Json> fleet_;
 };
 

@@ -16,6 +16,7 @@ const TONES = {
 const byId = (id) => document.getElementById(id);
 let chosen = null;  // The database being explained.
 let page = 0;
+let listing = 0;  // Names the order that the first page was cut from.
 let expiry = null;  // Greys the figures out, unless newer ones come first.
 
 const known = (figure, format) => (figure === null ? "unknown" : format(figure));
@@ -101,15 +102,14 @@ const filters = () => ({ name: byId("search").value.trim(), state: byId("state")
 
 async function showDatabases() {
   const asked = filters();
-  const found = await get("search", asked);
+  const found = await get("search", { ...asked, listing });
   if (JSON.stringify(asked) !== JSON.stringify(filters())) return;
-  const { matches, first, databases } = found;
-  const last = first + databases.length;
-  page = found.page;
+  const { matches, first, last, databases } = found;
+  ({ page, listing } = found);
   byId("previous").disabled = first === 0;
   byId("next").disabled = last === matches;
   byId("matches").textContent = matches === 0 ? `No database matches${asked.name && ` “${asked.name}”`}.`
-    : `${matches > databases.length ? `${count(first + 1)} to ` : ""}${count(last)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
+    : `${matches > last - first ? `${count(first + 1)} to ` : ""}${count(last)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
   fill(byId("databases"), rows(["Database", "State", "Primary", "Size", "Purged through"], databases.map((database) => [
     element("button", {}, database.name),
     badge(database.state), database.primary, known(database.bytes, size), known(database.purge_age_s, (age) => fromNow(-age)),
