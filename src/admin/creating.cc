@@ -121,12 +121,7 @@ class Creation {
 
  private:
   Task<Result<>> Prepare() {
-    NEAP_CO_TRY(CheckNames("database", request_.names));
-    NEAP_CO_TRY(CheckNames("column family", request_.families));
-    if (request_.families.size() > kMostFamilies) {
-      co_return Fail(ErrorKind::kInvalid, "a database may have at most {} column families",
-                     kMostFamilies);
-    }
+    NEAP_CO_TRY(CheckRequest(request_));
     model_.settings = cluster_.directory().settings().defaults;
     model_.settings.families = request_.families;
     if (request_.from) {
@@ -213,6 +208,17 @@ class Creation {
 };
 
 }  // namespace
+
+Result<> CheckRequest(const CreateRequest& request) {
+  NEAP_TRY(CheckNames("database", request.names));
+  NEAP_TRY(CheckNames("column family", request.families));
+  if (request.families.size() > kMostFamilies) {
+    return Fail(ErrorKind::kInvalid, "a database may have at most {} column families",
+                kMostFamilies);
+  }
+  NEAP_TRY(CheckPassword(request.password));
+  return CheckChange(request.settings);
+}
 
 Task<Result<>> CreateDatabases(Cluster& cluster, CreateRequest request,
                                std::vector<Created>& created) {

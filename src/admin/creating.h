@@ -25,6 +25,9 @@ struct CreateRequest {
   bool if_not_exists = false;
 };
 
+// Fails if no cluster could grant it.
+[[nodiscard]] Result<> CheckRequest(const CreateRequest& request);
+
 struct Created {
   catalog::Database record;
   std::string generated_password;

@@ -133,7 +133,7 @@ std::map<std::string, Error> LeftOut(const Survey& survey) {
 
 }  // namespace
 
-Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
+Result<> CheckChange(const SettingsChange& change) {
   if (change.interval &&
       (*change.interval < kShortestInterval || *change.interval > kLongestInterval)) {
     return Fail(ErrorKind::kInvalid, "the interval must be from {} to {}, not {}",
@@ -146,6 +146,11 @@ Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
                 FormatSize(kSmallestSlice), FormatSize(kLargestSlice),
                 FormatSize(*change.slice_bytes));
   }
+  return {};
+}
+
+Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
+  NEAP_TRY(CheckChange(change));
   settings.interval = change.interval.value_or(settings.interval);
   settings.slice_bytes = change.slice_bytes.value_or(settings.slice_bytes);
   settings.compression = change.compression.value_or(settings.compression);
@@ -155,6 +160,11 @@ Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
   return {};
 }
 
+Result<> CheckPassword(const std::optional<std::string>& chosen) {
+  if (!chosen || (!chosen->empty() && chosen->size() <= kLongestPassword)) return {};
+  return Fail(ErrorKind::kInvalid, "a password must have from 1 to {} bytes", kLongestPassword);
+}
+
 Result<Password> MakePassword(const std::optional<std::string>& chosen, Random& random) {
   if (!chosen) {
     std::string generated = catalog::GeneratePassword();
@@ -162,17 +172,19 @@ Result<Password> MakePassword(const std::optional<std::string>& chosen, Random& 
         catalog::HashPassword(generated, catalog::kRoundsIfGenerated, random);
     return Password{std::move(generated), std::move(hash)};
   }
-  if (chosen->empty() || chosen->size() > kLongestPassword) {
-    return Fail(ErrorKind::kInvalid, "a password must have from 1 to {} bytes", kLongestPassword);
-  }
+  NEAP_TRY(CheckPassword(chosen));
   return Password{.hash = catalog::HashPassword(*chosen, catalog::kRoundsIfChosen, random)};
 }
 
 Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
-  engine::Settings unused;
-  NEAP_TRY(Apply(change.settings, unused));
+  NEAP_TRY(CheckChange(change));
   if (const std::optional<Duration> interval = change.settings.interval)
     NEAP_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval, "a database"));
+  return {};
+}
+
+Result<> CheckChange(const DatabaseChange& change) {
+  NEAP_TRY(CheckChange(change.settings));
   for (const std::string& name : change.add_families)
     NEAP_TRY(catalog::CheckName("column family", name));
   const bool ttl = change.default_ttl || change.max_ttl;

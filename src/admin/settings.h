@@ -25,6 +25,7 @@ struct SettingsChange {
 };
 
 // Fails, naming the setting, if one is out of range.
+[[nodiscard]] Result<> CheckChange(const SettingsChange& change);
 [[nodiscard]] Result<> Apply(const SettingsChange& change, engine::Settings& settings);
 
 struct Password {
@@ -32,6 +33,7 @@ struct Password {
   catalog::PasswordHash hash;
 };
 
+[[nodiscard]] Result<> CheckPassword(const std::optional<std::string>& chosen);
 // Generates one if none is chosen.
 [[nodiscard]] Result<Password> MakePassword(const std::optional<std::string>& chosen,
                                             Random& random);
@@ -48,7 +50,8 @@ struct DatabaseChange {
   std::optional<Duration> max_ttl;
 };
 
-// Fails if the change could suit no database.
+// These fail if the change could suit no database: of any cluster, and of this one.
+[[nodiscard]] Result<> CheckChange(const DatabaseChange& change);
 [[nodiscard]] Result<> CheckChange(Cluster& cluster, const DatabaseChange& change);
 
 // Returns once the primary has heard, and any new families serve.

@@ -60,6 +60,10 @@ Result<std::string> ParsePath(std::string_view text) {
   return std::string(text);
 }
 
+void AddJsonFlag(CLI::App& command, bool& json) {
+  command.add_flag("--json", json, "Print the result as JSON");
+}
+
 CLI::Option* AddList(CLI::App& command, const std::string& flag, std::vector<std::string>& target,
                      const std::string& help) {
   const auto store = [flag, &target](const std::vector<std::string>& given) {

@@ -25,6 +25,16 @@ inline constexpr int kExitUsage = 2;
 // Prints the error, if there is one, and leaves through main with kExitFailure.
 void ExitIfFailed(const Result<>& result);
 
+// What the command line alone shows to be wrong is a mistake, and leaves with kExitUsage before
+// anything is done. Where the parser can't tell, the options have a `Result<> Check() const`.
+template <class Options>
+void ExitIfMistaken(const Options& options) {
+  if constexpr (requires { options.Check(); }) {
+    if (const Result<> sound = options.Check(); !sound)
+      throw CLI::ValidationError(sound.error().message);
+  }
+}
+
 template <class Options>
 struct Declared {
   CLI::App& command;
@@ -36,7 +46,10 @@ Declared<Options> AddCommand(CLI::App& parent, const std::string& name, const st
                              Result<> (*run)(const Options&)) {
   auto options = std::make_shared<Options>();
   CLI::App* command = parent.add_subcommand(name, summary);
-  command->callback([options, run] { ExitIfFailed(run(*options)); });
+  command->callback([options, run] {
+    ExitIfMistaken(*options);
+    ExitIfFailed(run(*options));
+  });
   return {*command, *options};
 }
 
@@ -77,6 +90,8 @@ CLI::Option* AddPath(CLI::App& command, const std::string& flag, Target& target,
                      const std::string& help) {
   return AddParsed(command, flag, target, ParsePath, help)->type_name("PATH");
 }
+
+void AddJsonFlag(CLI::App& command, bool& json);
 
 // Items with commas between them. An empty one is refused, for the same reason.
 CLI::Option* AddList(CLI::App& command, const std::string& flag, std::vector<std::string>& target,

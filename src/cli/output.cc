@@ -15,6 +15,14 @@ constexpr std::string_view kEraseLine = "\r\x1b[K";
 
 }  // namespace
 
+void PrintResult(bool as_json, const Json& json, std::string_view text) {
+  if (as_json) {
+    PrintJson(json);
+  } else {
+    fmt::print("{}", text);
+  }
+}
+
 void PrintJson(const Json& json) {
   fmt::print("{}\n", json.dump(2, ' ', false, Json::error_handler_t::replace));
 }

@@ -14,6 +14,7 @@ namespace neap::cli {
 using Json = nlohmann::ordered_json;
 
 void PrintJson(const Json& json);
+void PrintResult(bool as_json, const Json& json, std::string_view text);
 
 // Rows of text, as aligned columns or as CSV.
 class Table {

@@ -23,6 +23,13 @@ struct SimulateOptions {
   std::string asks;
   bool smallest_pool = false;
   model::SizingGoal goal;
+
+  [[nodiscard]] Result<> Check() const {
+    if (!policy.fraction || policy.rule == model::Rule::kJitter ||
+        policy.rule == model::Rule::kFixed)
+      return {};
+    return Fail(ErrorKind::kInvalid, "--fraction needs --policy jitter or --policy fixed");
+  }
 };
 
 std::string Describe(const SimulateOptions& options, const model::Scenario& scenario) {
@@ -100,9 +107,6 @@ Result<model::Outcome> RunAndExport(const SimulateOptions& options,
 
 Result<> RunScenario(const SimulateOptions& options) {
   const model::Rule rule = options.policy.rule;
-  if (options.policy.fraction && rule != model::Rule::kJitter && rule != model::Rule::kFixed) {
-    return Fail(ErrorKind::kInvalid, "--fraction needs --policy jitter or --policy fixed");
-  }
   NEAP_LET(const std::string text, os::ReadFile(options.scenario));
   Result<model::Scenario> scenario = model::ParseScenario(text, options.seed);
   if (!scenario) {
@@ -167,7 +171,7 @@ void AddSimulateCommand(CLI::App& neap) {
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--seed", options.seed, "The same seed gives the same run")
       ->capture_default_str();
-  command.add_flag("--json", options.json, "Print JSON");
+  AddJsonFlag(command, options.json);
   AddPath(command, "--plot", options.plot, "Draw demand, waste and lateness")
       ->type_name("FILE.svg");
   AddPath(command, "--events", options.events, "Write a row for each periodic rewrite")

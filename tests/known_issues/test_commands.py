@@ -111,34 +111,3 @@ def test_a_worker_that_starts_while_etcd_is_down_ignores_its_cap():
         rate = (taken() - before) / (time.monotonic() - began) / 1024
         assert rate < 512 * 1.3, f"a worker with a cap of 512 KiB/s took in {rate:.0f} KiB/s"
         return f"{rate:.0f} KiB/s"
-
-
-@open_bug("20.52")
-def test_mistakes_in_a_command_line_exit_1_and_some_commands_refuse_json():
-    """A mistake in the command line exits 2, and each listed command takes --json (commands.md).
-    Checks that are made after parsing fail through ExitIfFailed in cli/command.cc, which knows
-    only 1. The control has mistakes that the parser finds."""
-    with Rig(workers=1, **SMALL) as c:
-        c.create("acme")
-        c.neap("db", "purge", "acme", "--receipt", receipt := c.scratch + "/receipt")
-        mistakes = (
-            ("db move acme", "db set acme --interval soon")
-            if CONTROL
-            else ("db set --interval 1d", "db set acme --overlap 1h", "host drain", "pool set")
-        )
-        wrong = [
-            f"`{line}` exits {code}"
-            for line in mistakes
-            if (code := c.neap(*line.split(), check=False).returncode) != 2
-        ]
-        if c.neap(
-            "receipt",
-            "verify",
-            receipt,
-            "--ca",
-            c.dir + "/credentials/ca.pem",
-            *["--json"] * (not CONTROL),
-            check=False,
-        ).returncode:
-            wrong.append("`receipt verify` refuses --json")
-        assert not wrong, "; ".join(wrong)

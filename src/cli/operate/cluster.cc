@@ -45,6 +45,8 @@ struct SetOptions : OperatingOptions {
   std::optional<std::uint32_t> replicas;
   admin::SettingsChange defaults;
   bool yes = false;
+
+  [[nodiscard]] Result<> Check() const { return admin::CheckChange(defaults); }
 };
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {

@@ -32,6 +32,8 @@ Declared<Options> AddNamed(CLI::App& db, const std::string& name, const std::str
 
 struct CreateOptions : OperatingOptions {
   admin::CreateRequest request;
+
+  [[nodiscard]] Result<> Check() const { return admin::CheckRequest(request); }
 };
 
 Task<Result<Outcome>> Create(admin::Cluster& cluster, const CreateOptions& options) {
@@ -87,6 +89,18 @@ struct SetOptions : NamedOptions {
   bool generate_password = false;
   bool all = false;
   bool yes = false;
+
+  [[nodiscard]] Result<> Check() const {
+    if (!all && name.empty()) return Fail(ErrorKind::kInvalid, "name a database, or give --all");
+    NEAP_TRY(admin::CheckChange(change));
+    if (password || generate_password) return admin::CheckPassword(password);
+    if (change.overlap > 0s)
+      return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
+    if (change.settings != admin::SettingsChange{} || change.unpin ||
+        !change.add_families.empty() || change.default_ttl || change.max_ttl)
+      return {};
+    return Fail(ErrorKind::kInvalid, "name something to set");
+  }
 };
 
 // What the operator should know of a change that has been made.
@@ -125,16 +139,8 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   if (options.password || options.generate_password) {
     NEAP_CO_LET(password, admin::MakePassword(options.password, cluster.runtime().random()));
     change.password = password.hash;
-  } else if (change.overlap > 0s) {
-    co_return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
-  } else if (change.settings == admin::SettingsChange{} && !change.unpin &&
-             change.add_families.empty() && !change.family && !change.default_ttl &&
-             !change.max_ttl) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "name something to set. `neap db set --help` lists the flags");
   }
   if (options.all) co_return co_await SetAll(cluster, options);
-  if (options.name.empty()) co_return Fail(ErrorKind::kInvalid, "name a database, or give --all");
   NEAP_CO_LET(const std::string cost,
               co_await WeighChange(cluster, options.name, change.settings, options.yes));
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));

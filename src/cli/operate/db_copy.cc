@@ -18,6 +18,8 @@ namespace {
 struct CloneOptions : OperatingOptions {
   std::string source;
   std::string copy;
+
+  [[nodiscard]] Result<> Check() const { return catalog::CheckName("database", copy); }
 };
 
 // A copy from an earlier run is an error, or a script would take it for one of the present.
@@ -45,6 +47,11 @@ struct FolderOptions : OperatingOptions {
   std::optional<std::string> password;
   bool yes = false;
   OldExpiriesFlag old_expiries;
+
+  [[nodiscard]] Result<> Check() const {
+    NEAP_TRY(catalog::CheckName("database", name));
+    return admin::CheckPassword(password);
+  }
 };
 
 Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std::string& folder) {

@@ -74,6 +74,11 @@ struct HostOptions : OperatingOptions {
   std::string zone;  // Instead of a name.
   bool yes = false;
   bool wiped = false;
+
+  [[nodiscard]] Result<> Check() const {
+    if (!name.empty() || !zone.empty()) return {};
+    return Fail(ErrorKind::kInvalid, "name a host, or give --zone");
+  }
 };
 
 Outcome Now(const NodeName& name, const std::string& state, std::string_view advice) {
@@ -82,7 +87,6 @@ Outcome Now(const NodeName& name, const std::string& state, std::string_view adv
 
 Result<std::vector<NodeName>> Chosen(admin::Cluster& cluster, const HostOptions& options) {
   if (!options.zone.empty()) return admin::HostsInZone(cluster, options.zone);
-  if (options.name.empty()) return Fail(ErrorKind::kInvalid, "name a host, or give --zone");
   return std::vector{options.name};
 }
 

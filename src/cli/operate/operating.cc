@@ -41,10 +41,8 @@ std::vector<catalog::Node> Seeds(const ClusterFile& file) {
 }
 
 Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& operation) {
-  if (options.cluster_file.empty()) {
-    return Fail(ErrorKind::kInvalid,
-                "name the cluster's cluster.json with --cluster or NEAP_CLUSTER");
-  }
+  if (options.cluster_file.empty())
+    throw CLI::ValidationError("name the cluster's cluster.json with --cluster or NEAP_CLUSTER");
   spdlog::set_level(spdlog::level::off);
   NEAP_LET(const ClusterFile file, ReadClusterFile(options.cluster_file));
   NEAP_LET(const auto environment, os::Environment::Open(file.access));
@@ -56,11 +54,7 @@ Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& 
                           .certificate_ends = environment->network().keyring().Report().ends});
   NEAP_LET(const Outcome outcome, environment->runtime().Run(Run(cluster, needs, operation)));
   progress.Clear();
-  if (options.json) {
-    PrintJson(outcome.json);
-  } else {
-    fmt::print("{}", outcome.text);
-  }
+  PrintResult(options.json, outcome.json, outcome.text);
   return outcome.result;
 }
 
@@ -68,7 +62,7 @@ void AddOperatingFlags(CLI::App& command, OperatingOptions& options) {
   AddPath(command, "--cluster", options.cluster_file, "The cluster's cluster.json")
       ->envname("NEAP_CLUSTER")
       ->type_name("FILE");
-  command.add_flag("--json", options.json, "Print the result as JSON");
+  AddJsonFlag(command, options.json);
 }
 
 void AddTimeoutFlag(CLI::App& command, OperatingOptions& options) {

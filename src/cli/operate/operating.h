@@ -59,6 +59,7 @@ Declared<Options> AddOperation(CLI::App& parent, const std::string& name,
   CLI::App* command = parent.add_subcommand(name, summary);
   AddOperatingFlags(*command, *options);
   command->callback([options, run, needs] {
+    ExitIfMistaken(*options);
     ExitIfFailed(Operate(*options, needs, [&](auto& cluster) { return run(cluster, *options); }));
   });
   return {*command, *options};

@@ -74,6 +74,16 @@ struct SetOptions : OperatingOptions {
   std::optional<std::string> time_zone;
   double speed = 0;
   std::optional<Duration> day;
+
+  [[nodiscard]] Result<> Check() const {
+    if (!worker_bytes_per_s && !hours)
+      return Fail(ErrorKind::kInvalid, "give --worker-rate or --office-hours");
+    if (!hours || hours == "none") return {};
+    NEAP_TRY(schedule::ParseOfficeHours(*hours));
+    if (time_zone || day) return {};
+    return Fail(ErrorKind::kInvalid,
+                "--office-hours needs --time-zone, such as Europe/Berlin or UTC");
+  }
 };
 
 // Absent if they are to be taken away.
@@ -81,10 +91,6 @@ Task<Result<std::optional<schedule::OfficeHours>>> HoursToSet(admin::Cluster& cl
                                                               const SetOptions& options) {
   if (options.hours == "none") co_return std::nullopt;
   NEAP_CO_LET(schedule::OfficeHours hours, schedule::ParseOfficeHours(options.hours.value_or("")));
-  if (!options.time_zone && !options.day) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "--office-hours needs --time-zone, such as Europe/Berlin or UTC");
-  }
   hours.time_zone = options.time_zone.value_or(hours.time_zone);
   hours.speed = options.speed;
   hours.day = options.day.value_or(hours.day);
@@ -97,9 +103,6 @@ Task<Result<std::optional<schedule::OfficeHours>>> HoursToSet(admin::Cluster& cl
 }
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
-  if (!options.worker_bytes_per_s && !options.hours) {
-    co_return Fail(ErrorKind::kInvalid, "give --worker-rate or --office-hours");
-  }
   std::optional<schedule::OfficeHours> hours;
   if (options.hours) {
     NEAP_CO_LET(hours, co_await HoursToSet(cluster, options));

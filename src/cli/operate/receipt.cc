@@ -46,6 +46,7 @@ Result<> Write(const OperatingOptions& options, const std::string& file, const R
 struct VerifyOptions {
   std::string file;
   std::string authority;
+  bool json = false;
 };
 
 Result<> Verify(const VerifyOptions& options) {
@@ -56,7 +57,8 @@ Result<> Verify(const VerifyOptions& options) {
     return Fail(ErrorKind::kInvalid, "{} is not a sound receipt: {}", options.file,
                 text ? "it is some other signed text" : text.error().message);
   }
-  fmt::print("{}\nThe signature is sound: a member of the cluster wrote the lines above.\n", *text);
+  PrintResult(options.json, {{"text", *text}},
+              *text + "\nThe signature is sound: a member of the cluster wrote the lines above.\n");
   return {};
 }
 
@@ -128,6 +130,7 @@ void AddReceiptCommands(CLI::App& neap) {
   AddPath(command, "--ca", options.authority, "The cluster's ca.pem")
       ->type_name("FILE")
       ->required();
+  AddJsonFlag(command, options.json);
 }
 
 }  // namespace neap::cli

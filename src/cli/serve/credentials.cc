@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 struct CredentialsOptions {
   std::string dir;
   Duration lifetime = kCertificateLifetime;
+  bool json = false;
 };
 
 Task<std::vector<std::string>> FindDeaf(admin::Cluster& cluster) {
@@ -59,8 +60,8 @@ Result<> CheckAllAccept(const fs::path& authority, const ClusterFile& file) {
               fmt::join(deaf, ", "));
 }
 
-void PrintCopyAdvice(const Site& site) {
-  fmt::print(
+std::string CopyAdvice(const Site& site) {
+  return fmt::format(
       "Copy {}/credentials to /etc/neap on each machine, at any pace. Nodes take them up within "
       "seconds.\n",
       site.FolderOf("MACHINE").native());
@@ -70,8 +71,10 @@ Result<> Renew(const CredentialsOptions& options) {
   const Site site(options.dir);
   NEAP_LET(const ClusterFile cluster, site.Read());
   NEAP_TRY(site.Reissue(cluster, site.authority(), options.lifetime));
-  fmt::print("Every machine has a new certificate, for {}.\n", FormatDuration(options.lifetime));
-  PrintCopyAdvice(site);
+  const std::string advice = CopyAdvice(site);
+  PrintResult(options.json, {{"valid_for_s", ToSeconds(options.lifetime)}, {"advice", advice}},
+              fmt::format("Every machine has a new certificate, for {}.\n{}",
+                          FormatDuration(options.lifetime), advice));
   return {};
 }
 
@@ -94,9 +97,10 @@ Result<> Rotate(const CredentialsOptions& options) {
   NEAP_TRY(site.Reissue(cluster, next, options.lifetime));
   NEAP_TRY(os::TakeNextStep(site.authority(), next));
   const auto done = static_cast<std::size_t>(step);
-  fmt::print("Step {} of {}: {}.\n", done + 1, kSteps.size(), kSteps.at(done).first);
-  PrintCopyAdvice(site);
-  fmt::print("Then {}.\n", kSteps.at(done).second);
+  const auto [effect, then] = kSteps.at(done);
+  const std::string advice = fmt::format("{}Then {}.\n", CopyAdvice(site), then);
+  PrintResult(options.json, {{"step", done + 1}, {"steps", kSteps.size()}, {"advice", advice}},
+              fmt::format("Step {} of {}: {}.\n{}", done + 1, kSteps.size(), effect, advice));
   return {};
 }
 
@@ -112,6 +116,7 @@ void AddCredentialsCommands(CLI::App& neap) {
     AddPath(command, "--dir", options.dir, "The folder that `neap init` made")->required();
     AddDuration(command, "--valid-for", options.lifetime, "How long the certificates last")
         ->default_str(FormatDuration(kCertificateLifetime));
+    AddJsonFlag(command, options.json);
   }
 }
 

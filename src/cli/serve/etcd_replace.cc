@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/site.h"
 #include "os/address.h"
@@ -25,6 +26,7 @@ struct ReplaceOptions {
   std::string machine;
   int port = kFirstPort;
   bool majority_lost = false;
+  bool json = false;
 };
 
 Task<Result<>> Dismiss(io::Runtime& runtime, std::function<Task<Result<>>()> remove) {
@@ -44,6 +46,20 @@ Task<Result<>> Dismiss(io::Runtime& runtime, std::function<Task<Result<>>()> rem
 Task<Result<>> CheckLost(os::Environment& environment) {
   if (!co_await environment.consensus().Get("/")) co_return {};
   co_return Fail(ErrorKind::kInvalid, "etcd has a majority, so leave out --majority-lost");
+}
+
+std::string Advice(const ReplaceOptions& options, const Site& site) {
+  if (options.majority_lost) {
+    return "Once each member that is gone has a machine:\n"
+           "1. Stop the members that are left, and empty their data folders.\n"
+           "2. Copy each machine's folder to /etc/neap there, and start every member.\n"
+           "3. Restart the other nodes, and run `neap catalog rebuild`.\n";
+  }
+  return fmt::format(
+      "1. Copy {} to /etc/neap there, and start {} with an empty data folder. It joins by itself.\n"
+      "2. Copy every other machine's folder to it again. A node uses the new member once it has "
+      "restarted,\n   so restart them one at a time before you replace another member.\n",
+      site.FolderOf(options.machine).native(), options.member);
 }
 
 Result<> Replace(const ReplaceOptions& options) {
@@ -84,22 +100,10 @@ Result<> Replace(const ReplaceOptions& options) {
     NEAP_TRY(runtime.Run(Dismiss(
         runtime, [&] { return environment->etcd().RemoveNamesake(member->name, member->peer); })));
   }
-  if (options.majority_lost) {
-    fmt::print(
-        "{} now belongs on {}. Once each member that is gone has a machine:\n"
-        "1. Stop the members that are left, and empty their data folders.\n"
-        "2. Copy each machine's folder to /etc/neap there, and start every member.\n"
-        "3. Restart the other nodes, and run `neap catalog rebuild`.\n",
-        options.member, options.machine);
-    return {};
-  }
-  fmt::print(
-      "{0} now belongs on {1}.\n"
-      "1. Copy {2} to /etc/neap there, and start {0} with an empty data folder. It joins by "
-      "itself.\n"
-      "2. Copy every other machine's folder to it again. A node uses the new member once it has "
-      "restarted,\n   so restart them one at a time before you replace another member.\n",
-      options.member, options.machine, site.FolderOf(options.machine).native());
+  const std::string advice = Advice(options, site);
+  PrintResult(options.json,
+              {{"member", options.member}, {"machine", options.machine}, {"advice", advice}},
+              fmt::format("{} now belongs on {}.\n{}", options.member, options.machine, advice));
   return {};
 }
 
@@ -120,6 +124,7 @@ void AddEtcdCommands(CLI::App& neap) {
   // See journal/bugs/5.12-majority-of-etcd-lost.md.
   command.add_flag("--majority-lost", options.majority_lost,
                    "Most members are gone for good, so etcd will begin afresh");
+  AddJsonFlag(command, options.json);
 }
 
 }  // namespace neap::cli
