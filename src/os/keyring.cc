@@ -88,15 +88,16 @@ Task<> Keyring::Follow(io::Runtime& runtime) {
   while (true) {
     co_await io::Sleep(runtime, kLookPause);
     std::string text = co_await io::Offload(runtime, [folder = folder_] { return TextOf(folder); });
-    if (text == text_) continue;
+    // What failed may have been the reading, and not the files.
+    if (text == text_ && trouble_.empty()) continue;
     text_ = std::move(text);
     Result<Keys> keys = co_await io::Offload(runtime, [folder = folder_] { return Load(folder); });
-    trouble_ = keys ? "" : keys.error().message;
+    const std::string earlier_trouble = std::exchange(trouble_, keys ? "" : keys.error().message);
     if (keys) {
       keys_ = std::move(*keys);
       ListVouchers();
       spdlog::info("took up its new credentials");
-    } else {
+    } else if (trouble_ != earlier_trouble) {
       spdlog::warn("keeping its earlier credentials: {}", trouble_);
     }
   }

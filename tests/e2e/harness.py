@@ -21,6 +21,7 @@ PASSWORD = "test-password"
 # Below the ports that the kernel hands to outgoing connections.
 PORT_BLOCK = 50
 PORT_BLOCKS = range(2500, 11000, PORT_BLOCK)
+LARGE_PORT_BLOCKS = range(1300, 2300, 200)
 
 CRASH = re.compile(r"Sanitizer|runtime error:|neap: bug at|terminate called")
 
@@ -48,13 +49,13 @@ def split_address(address):
 
 
 @contextlib.contextmanager
-def free_ports():
-    """Yields the first of 49 free ports. Holding the one before keeps other tests off them."""
-    for first in random.sample(PORT_BLOCKS, len(PORT_BLOCKS)):
+def free_ports(blocks=PORT_BLOCKS):
+    """Yields the second port of a free block. Holding the first keeps other tests off it."""
+    for first in random.sample(blocks, len(blocks)):
         with contextlib.ExitStack() as held:
             try:
                 held.enter_context(socket.create_server(("127.0.0.1", first)))
-                for port in range(first + 1, first + PORT_BLOCK):
+                for port in range(first + 1, first + blocks.step):
                     socket.create_server(("127.0.0.1", port)).close()
             except OSError:
                 continue
@@ -108,10 +109,10 @@ class Cluster(LocalCluster):
 
 
 @contextlib.contextmanager
-def running_cluster(folder, *flags):
+def running_cluster(folder, *flags, ports=PORT_BLOCKS):
     """A new cluster, made with these flags of `neap up`."""
     cluster = Cluster(folder)
-    with free_ports() as port:
+    with free_ports(ports) as port:
         cluster.up("--port", port, *flags)
         try:
             yield cluster

@@ -143,6 +143,30 @@ def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):
     assert "certificate" not in fleet.doctor() and "credentials" not in fleet.doctor()
 
 
+def test_new_credentials_are_taken_up_though_one_read_of_them_failed(deploy, tmp_path):
+    fleet = deploy(True)
+    folder = fleet.machines / MACHINES[1] / "credentials"
+    secret, first, second = folder / "secret", tmp_path / "first", tmp_path / "second"
+    for name, config in fleet.configs.items():
+        if config.parent == folder.parent and name != "host-1":
+            fleet.nodes[name].kill()
+    text = secret.read_bytes() + b"\n"
+    (tmp_path / "new").write_bytes(text)
+
+    def put_in_place(file):
+        os.link(file, tmp_path / "next")
+        os.replace(tmp_path / "next", secret)
+
+    os.mkfifo(first), os.mkfifo(second), put_in_place(first)
+    with first.open("wb") as seen_to_differ:
+        put_in_place(second)
+        seen_to_differ.write(text)
+    with second.open("wb"):  # It loads nothing from this.
+        put_in_place(tmp_path / "new")
+    wait_until(lambda: fleet.said("host-1", TOOK_UP))
+    assert fleet.said("host-1", "keeping its earlier credentials") == 1
+
+
 @pytest.mark.release_only  # A sanitizer's runtime must come before any preloaded library.
 def test_one_clock_that_leaps_past_the_end_of_the_certificates_stops_nothing(deploy, tmp_path):
     library, leap = tmp_path / "leap.so", tmp_path / "leap"

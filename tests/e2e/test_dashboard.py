@@ -29,15 +29,21 @@ def dashboard(cluster, port):
         yield json.loads(process.stdout.readline())["url"]
 
 
-@pytest.fixture
-def browser():
+@contextlib.contextmanager
+def chromium(*flags):
     options = webdriver.ChromeOptions()
     for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
                  "disable-background-networking", "disable-component-update", "no-proxy-server",
-                 "window-size=1400,1400", *(["no-sandbox"] if os.geteuid() == 0 else [])):
+                 "window-size=1400,1400", *flags, *(["no-sandbox"] if os.geteuid() == 0 else [])):
         options.add_argument(f"--{flag}")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     with webdriver.Chrome(options=options, service=Service(shutil.which("chromedriver"))) as driver:
+        yield driver
+
+
+@pytest.fixture
+def browser():
+    with chromium() as driver:
         yield driver
 
 

@@ -5,15 +5,13 @@ import json
 import os
 import shutil
 import socket
-import ssl
-import subprocess
 import threading
 import time
 
 import cluster
 from cluster import neap
 from open_bugs import open_bug
-from rig import OPEN, Rig, SHORT, given, swap, within
+from rig import Rig, given, swap, within
 
 CONTROL = bool(os.environ.get("CONTROL"))
 RELEASES = {
@@ -195,48 +193,6 @@ def test_no_purge_is_confirmed_over_a_link_that_takes_4_s_for_the_catalog():
         assert not done.returncode, "`db purge --wait` says: " + " ".join(
             done.stderr.splitlines()[-1:]
         )
-
-
-@open_bug("20.40")
-def test_a_new_certificate_is_never_taken_up_after_one_failed_read():
-    """A new certificate applies within seconds, and a disk may give an error now and then.
-    Keyring::Follow notes the files' text before it loads them. If that one load fails, the text
-    never differs again, so nothing is tried until a restart."""
-    c = Rig(hosts=1, replicas=1, workers=0, interval="7d")
-    c.up = lambda *flags, up=c.up, **options: up("--tls", *flags, **options)
-    with c:
-
-        def shown():
-            host, port = c.node("host-0")["client"].rsplit(":", 1)
-            return ssl.get_server_certificate((host, int(port)))
-
-        before, folder = shown(), c.dir + "/credentials"
-        c.pause("host-0")
-        subprocess.run(
-            [
-                "openssl",
-                "req",
-                "-x509",
-                "-newkey",
-                "rsa:2048",
-                "-nodes",
-                "-subj",
-                "/CN=neap.test",
-                "-keyout",
-                folder + "/tenants-key.pem",
-                "-out",
-                folder + "/tenants-cert.pem",
-            ],
-            check=True,
-            capture_output=True,
-        )
-        if not CONTROL:
-            c.break_disk("credentials/secret", OPEN, SHORT, times=1)
-            c.break_disk("credentials/secret", OPEN, times=1)  # The second fails.
-        c.resume("host-0")
-        assert within(
-            20, lambda: shown() != before
-        ), "20 s after one failed read, tenants are still shown the old certificate"
 
 
 @open_bug("20.27")

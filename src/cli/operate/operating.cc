@@ -52,6 +52,8 @@ Result<> Operate(const OperatingOptions& options, Needs needs, const Operation& 
                           .patience = options.patience,
                           .progress = [&](std::string_view text) { progress.Show(text); },
                           .certificate_ends = environment->network().keyring().Report().ends});
+  Scope following;  // A command may run for as long as a node.
+  following.Spawn(environment->network().keyring().Follow(environment->runtime()));
   NEAP_LET(const Outcome outcome, environment->runtime().Run(Run(cluster, needs, operation)));
   progress.Clear();
   PrintResult(options.json, outcome.json, outcome.text);
