@@ -1,6 +1,6 @@
 # 11.103 and 11.104: algebra on large sets never succeeded
 
-**Found by** a tester of clients. What is left is 11.104, which is open.
+**Found by** a tester of clients.
 
 **How it showed.** On two sets of 600,000 members, `SINTERCARD` and `SDIFF` got `TRYAGAIN it took too long to run` every time.
 
@@ -23,7 +23,17 @@ One run on a busy machine, with two equal sets of short members:
 
 **The cost.** Reading in order also passes the members that were removed and are not yet purged, which a lookup did not.
 
-## What is left
+## 11.104: what could never succeed was told to try again
 
 A faster way only moves the size. A command is one transaction, in its tenant's share of memory, and stock clients give up or resend soon after 4 s. Its second run holds the database's writers off,
-so a longer limit would let one command stall them for as long. The test, expected to fail, is `test_a_union_of_any_size_is_answered`.
+so a longer limit would let one command stall them for as long.
+
+So the limit stays, and the error now says that it is one. A command of any kind gets `ERR`, and not `TRYAGAIN`, in two cases:
+
+- it ran out of time, and had worked for at least half of that, by its own meter. One that mostly waited is still told to try again;
+- it needs more memory than its tenant would have on an idle host. It no longer waits 3 s to learn that.
+
+The unreleased work had another cure, for set algebra alone: a refusal after 3.5 s by the clock, if the operands had 200,000 members. That left out `XREADGROUP` and the like, and counted waits as work. Its refusal for memory also failed the rest of a pipeline.
+
+**Tests.** `test_a_union_of_any_size_is_answered_or_refused_for_good`, and `LargeCommands.OneThatCanNeverFitIsNotToldToTryAgainAndFailsAlone`.
+The first replaces an expected failure that wanted any union answered, which the manual does not promise. The simulation missed the bug since work takes none of its time.

@@ -8,6 +8,7 @@
 #include "base/rare.h"
 #include "clock/reading.h"
 #include "engine/members.h"
+#include "engine/superseded.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -204,9 +205,12 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
   range.start = std::move(start);
   looked_at_ = context_.journal.last().index;
   if (!members && accesses_.wanted()) accesses_.NoteFamily(family);
+  // A reader of members looks again and again, and the files may soon give it all that it wants.
+  const std::size_t dead_keys =
+      members ? 2 * (std::min(limit, kVisitsPerCall) + kLeastGapKeys) : SIZE_MAX;
   View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
-            {.values = limit, .visits = kVisitsPerCall});
+            {.values = limit, .visits = kVisitsPerCall, .dead_keys = dead_keys});
   observed_index_ = std::max(observed_index_, view.newest_index());
   meter_.Spend(kLookCost + view.memory_bytes());
   co_return view;
@@ -624,6 +628,19 @@ void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
 void Attempt::Undo(std::size_t written_bytes) {
   NEAP_CHECK(written_bytes <= writes_.size());
   writes_.resize(written_bytes);
+  ForgetWritesFrom(written_bytes);
+}
+
+Task<> Attempt::DropSuperseded(std::size_t written_bytes) {
+  const bool had_news = has_news();
+  const std::size_t had_bytes = writes_.size();
+  ForgetWritesFrom(written_bytes);
+  co_await engine::DropSuperseded(writes_, written_bytes, meter_);
+  meter_.Give(had_bytes - writes_.size());
+  no_news_bytes_ = had_news ? 0 : writes_.size();
+}
+
+void Attempt::ForgetWritesFrom(std::size_t written_bytes) {
   counted_bytes_ = std::min(counted_bytes_, written_bytes);
   if (own_bytes_ <= written_bytes) return;
   own_.reset();

@@ -122,6 +122,7 @@ class Attempt final : public Transaction, public internal::Linked {
   void DeleteRange(FamilyIndex family, KeyRange range) override;
   [[nodiscard]] std::size_t written_bytes() const override { return writes_.size(); }
   void Undo(std::size_t written_bytes) override;
+  Task<> DropSuperseded(std::size_t written_bytes) override;
   void AskForMending() override {
     if (context_.shared.mend) context_.shared.mend(context_.db);
   }
@@ -201,6 +202,7 @@ class Attempt final : public Transaction, public internal::Linked {
   void Add(FamilyIndex family, const table::Entry& entry);
   void NoteWritten(FamilyIndex family, std::string_view key);
   void NoteRead(FamilyIndex family, const HashedKey& key);
+  void ForgetWritesFrom(std::size_t written_bytes);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
   // Leaves Own little to do.

@@ -166,14 +166,14 @@ Excerpt FamilyKeys::Cut(const table::KeyRange& range, Limits limits) {
   Limits left = limits;
   for (auto at = order_.lower_bound(range.start); at != order_.end(); ++at, --left.visits) {
     if (!range.EndsAfter(at->first)) break;
-    if (left.values == 0 || left.visits == 0) {
+    if (left.values == 0 || left.visits == 0 || left.dead_keys == 0) {
       excerpt.stop = at->first;
       break;
     }
     const Slot& slot = slots_[at->second];
     if (Shadowed(at->first, slot)) continue;
     excerpt.items.push_back({slot.write(), slot.index});
-    if (!EntryOf(slot.write()).tombstone) --left.values;
+    --(EntryOf(slot.write()).tombstone ? left.dead_keys : left.values);
   }
   if (!ranges_.empty()) {
     CopyRanges({range.start, excerpt.stop ? excerpt.stop : range.end}, limits.visits, excerpt);

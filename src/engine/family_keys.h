@@ -37,6 +37,7 @@ class FamilyKeys {
   struct Limits {
     std::size_t values = std::numeric_limits<std::size_t>::max();
     std::size_t visits = std::numeric_limits<std::size_t>::max();  // Dead keys and ranges count.
+    std::size_t dead_keys = std::numeric_limits<std::size_t>::max();
   };
 
   void Add(const HashedKey& key, std::string_view encoded, LogIndex index);

@@ -256,6 +256,9 @@ class Transaction {
   // About how much it has written. Undo takes back all that was written since it gave that figure.
   [[nodiscard]] virtual std::size_t written_bytes() const = 0;
   virtual void Undo(std::size_t written_bytes) = 0;
+  // Of those writes it may drop the ones that it has since overwritten. Later figures are then
+  // void.
+  virtual Task<> DropSuperseded(std::size_t /*written_bytes*/) { co_return; }
 
  protected:
   ~Transaction() = default;

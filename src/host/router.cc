@@ -58,6 +58,16 @@ bool LackedPrimary(const Error& error, Duration waited) {
          error.message != replication::kTooLong;
 }
 
+// What has failed by its own size alone would do so again, so its client is not told to try again.
+Error FinalIfHopeless(Error error, const tenancy::Tab& tab) {
+  if (error.kind != ErrorKind::kUnavailable) return error;
+  if (tab.outgrown()) return {ErrorKind::kInvalid, std::move(error.message)};
+  if (error.message != replication::kTooLong || tab.worked() < kRequestLimit / 2) return error;
+  return {ErrorKind::kInvalid,
+          fmt::format("it is too much work to do in {} s; ask for less at once",
+                      ToSeconds(kRequestLimit))};
+}
+
 // The script may be what stopped that host, and would then stop the next.
 Failure DiedWithScript(const NodeName& host) {
   return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
@@ -402,9 +412,9 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     const ErrorKind kind = served.error().kind;
     if (!culprit.step || culprit.error || kind == ErrorKind::kInvalid ||
         kind == ErrorKind::kUnknown) {
-      co_return Failure(served.error());
+      co_return Failure(culprit.error ? served.error() : FinalIfHopeless(served.error(), tab));
     }
-    culprit.error = served.error();
+    culprit.error = FinalIfHopeless(served.error(), tab);
   }
   co_return TurnAway(id);
 }

@@ -138,6 +138,9 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     }
     ++call.footer.steps_done;
     NoteQueueWork(call, command->signature);
+    if (header.block_steps && call.transaction.written_bytes() > kMaxMessageBytes)
+      co_await call.transaction.DropSuperseded(0);
+    if (meter.starved()) co_return Meter::Starved();
     if (header.block_steps) NEAP_CO_TRY(CheckWhole(command->signature, call));
 
     // A batch is logged in one turn, so beside other tenants it ends sooner.

@@ -21,6 +21,10 @@ std::size_t Account::limit_bytes(Use use) const {
   return share / 4 * (2 + static_cast<std::size_t>(use));
 }
 
+std::size_t Account::greatest_share_bytes() const {
+  return FairShare(treasury_->capacity_bytes, 0, 0);
+}
+
 std::size_t Account::free_bytes(Use use) const {
   std::size_t free = SIZE_MAX;
   std::size_t held = 0;

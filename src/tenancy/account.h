@@ -50,6 +50,8 @@ class Account {
   // The most that it could have for one use if it held nothing, and what it can have now.
   [[nodiscard]] std::size_t limit_bytes(Use use) const;
   [[nodiscard]] std::size_t free_bytes(Use use) const;
+  // Its share while no other tenant holds anything.
+  [[nodiscard]] std::size_t greatest_share_bytes() const;
 
   void NoteWait(Want want) { ++Note(want).waits; }
   void NoteRefusal(Want want) { ++Note(want).refusals; }

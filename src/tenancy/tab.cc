@@ -42,6 +42,14 @@ Task<Result<>> Tab::AwaitMemory() {
   const std::size_t wanted = std::exchange(wanted_bytes_, 0);
   const std::size_t limit = share_->account->limit_bytes(Use::kWork);
   const std::size_t least = wanted + wanted / 8;
+  if (const std::size_t most = account().greatest_share_bytes(); least > most) {
+    outgrown_ = true;
+    account().NoteRefusal(Want::kMemory);
+    co_return Fail(
+        ErrorKind::kUnavailable,
+        "it needs more than this database's share of the host's memory, which is at most {} MiB",
+        most / kMiB);
+  }
   co_return co_await claim_.AwaitResize(std::max(least, std::min(2 * wanted, limit / 4)));
 }
 

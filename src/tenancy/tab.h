@@ -35,6 +35,10 @@ class Tab final : public Meter {
   [[nodiscard]] Account& account() const { return *share_->account; }
   // What all its tries were estimated to cost. Unlike spent(), a busy machine does not raise it.
   [[nodiscard]] std::size_t estimate() const { return estimate_; }
+  // How long all its tries have worked, without their waits.
+  [[nodiscard]] std::chrono::nanoseconds worked() const { return pace_.spent() * 1ns; }
+  // Whether it has needed more memory than its tenant can ever have on this host.
+  [[nodiscard]] bool outgrown() const { return outgrown_; }
   // Its claim, cut down to the bytes of a reply that has yet to be sent.
   [[nodiscard]] Claim Keep(std::size_t bytes);
 
@@ -45,6 +49,7 @@ class Tab final : public Meter {
   Claim claim_;
   std::size_t used_bytes_ = 0;
   std::size_t wanted_bytes_ = 0;  // When it was refused.
+  bool outgrown_ = false;
 
   Pace pace_;
   std::size_t spent_before_ = 0;

@@ -12,6 +12,7 @@ import pytest
 
 from collection_commands import Commands
 from resp import OK, Connection, is_error, log_in
+from test_stalls import loop_seconds
 from tools.local_cluster import wait_until
 
 SEED = int(os.environ.get("NEAP_SEED", 0))
@@ -169,11 +170,15 @@ def test_a_group_can_be_set_to_either_end(shared_cluster, redis_server):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 11.104: a command must fit in 4 s and in its tenant's memory",
-                   strict=False)
-def test_a_union_of_any_size_is_answered(cluster):
+def test_a_union_of_any_size_is_answered_or_refused_for_good(cluster):
     cluster.create("union")
-    client = log_in(cluster, "union", cluster.names("host")[0])
+    primary = cluster.json("db", "show", "union")["primary"]
+    client, pid = log_in(cluster, "union", primary), cluster.node(primary)["pid"]
     for first in range(0, 1_400_000, 20_000):
         client("SADD", f"set-{first % 40_000}", *range(first, first + 20_000))
-    assert client("SUNIONSTORE", "all", "set-0", "set-20000") == (":", 1_400_000)
+    before = loop_seconds(pid)
+    kind, answer = client("SUNIONSTORE", "all", "set-0", "set-20000")
+    if kind == "-" and answer.startswith(b"TRYAGAIN"):
+        assert loop_seconds(pid) - before < 3.5, "it had the processor for all of its time"
+    else:
+        assert answer == 1_400_000 or answer.startswith(b"ERR ")

@@ -1,6 +1,7 @@
 // The way to a queue's head does not grow with the jobs that went before.
 #include <gtest/gtest.h>
 
+#include "engine/members.h"
 #include "tests/engine/rig.h"
 
 namespace neap::engine {
@@ -68,6 +69,35 @@ TEST_F(QueueTest, SoAreExpiredKeys) {
   rig_.world.RunFor(2s);
   EXPECT_EQ(Peek().dead_keys, 1000);
   EXPECT_EQ(Peek().dead_keys, 0);
+}
+
+TEST_F(QueueTest, ALookAtAFewMembersCostsLittleHoweverManyOthersWerePopped) {
+  struct Tally : Meter {
+    void Spend(std::size_t more) override { cost += more; }
+    std::size_t cost = 0;
+  };
+  const std::string prefix = PrefixOf(CollectionId{1});
+  const auto cost_of_look = [&] {
+    const auto body = [&](Transaction& own) -> Task<Result<>> {
+      NEAP_CO_LET(const Page page,
+                  co_await own.Scan(own.hidden_family(), {prefix}, 17, Contents::kKeys));
+      EXPECT_EQ(page.items.size(), 17);
+      co_return {};
+    };
+    Tally tally;
+    EXPECT_TRUE(rig_.world.Run(rig_.Serve(db_, {.meter = &tally}, body)));
+    return tally.cost;
+  };
+  ASSERT_TRUE(rig_.Write(db_, [&](Transaction& own) {
+    for (int i = 0; i < 20'000; ++i) own.Put(own.hidden_family(), prefix + Job(i), "v", {});
+  }));
+  rig_.Flush(db_);
+  const std::size_t before = cost_of_look();
+  ASSERT_TRUE(rig_.Write(db_, [&](Transaction& own) {
+    for (int i = 0; i < 20'000; i += 2) own.Delete(own.hidden_family(), prefix + Job(i));
+  }));
+  cost_of_look();  // It puts the deletes in order, once.
+  EXPECT_LT(cost_of_look(), 3 * before);
 }
 
 TEST_F(QueueTest, AJobThatIsPutBackIsFound) {

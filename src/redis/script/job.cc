@@ -109,9 +109,11 @@ Task<Result<>> Job::RunCommand() {
   if (inner.past_limit || inner.too_long) {
     co_return Stop(std::string_view(answer).substr(1, answer.find('\r') - 1));
   }
-  if (call.transaction.written_bytes() - call.written_before > collections::kMaxWrittenBytes) {
-    co_return collections::WritesTooMuch();
-  }
+  const std::size_t most_bytes = call.written_before + collections::kMaxWrittenBytes;
+  if (call.transaction.written_bytes() <= most_bytes) co_return {};
+  co_await call.transaction.DropSuperseded(call.written_before);
+  if (meter.starved()) co_return Meter::Starved();
+  if (call.transaction.written_bytes() > most_bytes) co_return collections::WritesTooMuch();
   co_return {};
 }
 
