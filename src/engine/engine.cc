@@ -153,8 +153,11 @@ Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest
 
 Engine::~Engine() = default;
 
-void Engine::Replay(LogIndex index, Instant time, Bytes writes) {
-  parts_->memtables.active()->Add(index, time, std::move(writes));
+std::shared_ptr<Memtable> Engine::NewMemtable() const { return parts_->memtables.NewMemtable(); }
+
+void Engine::Adopt(Memtable&& replayed) {
+  NEAP_CHECK(parts_->memtables.active()->empty());
+  *parts_->memtables.active() = std::move(replayed);
   parts_->flusher.OnMemory();
 }
 
@@ -307,7 +310,8 @@ void Engine::Parts::Examine(Attempt& attempt, const Turn& turn, RunFacts& run) c
 }
 
 bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {
-  return attempt.has_writes() && !intent.upkeep && quota.Limits(intent.grows && attempt.may_grow());
+  return attempt.has_writes() && !intent.upkeep &&
+         quota.Limits(intent.grows && attempt.may_grow(), attempt.writes().size());
 }
 
 Task<Result<>> Engine::Parts::Vet(Intent intent, Attempt& attempt) {

@@ -21,6 +21,8 @@
 
 namespace neap::engine {
 
+class Memtable;
+
 // Has the last word on a transaction's writes, at the moment that they would be logged.
 class Fence {
  public:
@@ -62,10 +64,11 @@ class Engine {
          Journal& journal);
   ~Engine();
 
-  // Once every inherited edit has been applied: each entry of writes after the manifest's
-  // `flushed_index`, in order.
-  void Replay(LogIndex index, Instant time, Bytes writes);
-  // Comes after Replay. The database is back in service: flushes and jobs may begin.
+  // Once every inherited edit has been applied, add each entry of writes after the manifest's
+  // `flushed_index` to a new memtable, on any thread, and have that adopted.
+  [[nodiscard]] std::shared_ptr<Memtable> NewMemtable() const;
+  void Adopt(Memtable&& replayed);
+  // Comes after Adopt. The database is back in service: flushes and jobs may begin.
   void Start();
   // Right after each Apply to the manifest, before Start too.
   void OnEdit(const Edit& edit);

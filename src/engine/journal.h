@@ -39,6 +39,8 @@ class Journal {
   [[nodiscard]] virtual std::optional<NodeName> ShortOfSpace() const { return std::nullopt; }
   // Whether one of those has no room to spare even for writes that store no more.
   [[nodiscard]] virtual bool OutOfSlack() const { return false; }
+  // The size to which all of those let a database grow regardless, since others have filled them.
+  [[nodiscard]] virtual std::uint64_t CeilingBytes() const { return 0; }
 
   // Logs encoded writes at Now(), and returns their last entry. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

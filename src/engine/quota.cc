@@ -91,10 +91,10 @@ bool IsRefusalForSpace(const Error& error) {
          error.message.find(kQuotaWords) != std::string::npos;
 }
 
-bool Quota::Limits(bool grows) {
+bool Quota::Limits(bool grows, std::size_t write_bytes) {
   // Unflushed writes shrink when they are flushed, so only files count for certain.
   const bool reached = Reached();
-  if (AtLimit()) {
+  if (AtLimit(write_bytes)) {
     least_held_bytes_ = std::min(least_held_bytes_.value_or(UINT64_MAX), held_bytes());
     return true;
   }
@@ -104,7 +104,7 @@ bool Quota::Limits(bool grows) {
 
 Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
   const Bytes writes = attempt.TakeWrites();
-  const bool at_limit = AtLimit();
+  const bool at_limit = AtLimit(writes.size());
   if (at_limit) {
     const Failure refusal = Refusal();
     NEAP_CO_LET(const Weight weight, co_await Weigh(attempt, writes.view(), grows));
@@ -162,12 +162,18 @@ std::optional<NodeName> Quota::FullDisk() const {
   if (refused_ && context_.shared.runtime.Now() - refused_->second < kRefusalRemembered) {
     return refused_->first;
   }
-  return context_.journal.ShortOfSpace();
+  return WithoutRoomFor(0);
 }
 
-bool Quota::AtLimit() const {
+std::optional<NodeName> Quota::WithoutRoomFor(std::size_t write_bytes) const {
+  std::optional<NodeName> full = context_.journal.ShortOfSpace();
+  if (full && held_bytes() + write_bytes < context_.journal.CeilingBytes()) return std::nullopt;
+  return full;
+}
+
+bool Quota::AtLimit(std::size_t write_bytes) const {
   const std::uint64_t limit = context_.settings.max_bytes;
-  return (limit > 0 && tree_.size_bytes() >= limit) || context_.journal.ShortOfSpace();
+  return (limit > 0 && tree_.size_bytes() >= limit) || WithoutRoomFor(write_bytes);
 }
 
 std::uint64_t Quota::AllowanceBytes() const {

@@ -26,7 +26,7 @@ class Quota {
       : context_(context), memtables_(memtables), tree_(tree), flusher_(flusher) {}
 
   // Whether Vet must see a transaction's writes. `grows` is as in Intent.
-  [[nodiscard]] bool Limits(bool grows);
+  [[nodiscard]] bool Limits(bool grows, std::size_t write_bytes);
   // Writes take space until what they replace is reclaimed. So at the limit a transaction loses the
   // range deletes that would delete nothing. A removal is always taken. One that stores no more, or
   // only what a worker or a command that can't grow must note, is taken while an allowance lasts.
@@ -49,7 +49,9 @@ class Quota {
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();
-  [[nodiscard]] bool AtLimit() const;
+  [[nodiscard]] bool AtLimit(std::size_t write_bytes) const;
+  // A host that is short of space, unless the database would stay small enough for all of them.
+  [[nodiscard]] std::optional<NodeName> WithoutRoomFor(std::size_t write_bytes) const;
   // The files may grow by this much while it is at the limit, and as much again may be unflushed.
   [[nodiscard]] std::uint64_t AllowanceBytes() const;
   // For a transaction that is no removal. Absent if it is new data.

@@ -21,6 +21,10 @@ struct Margin {
 constexpr Margin kLogMargin{32, 64 * kMiB};
 // Other hosts' primaries hear that this one is full only with their next heartbeat.
 constexpr Margin kStoppingMargin{16, 256 * kMiB};
+// What the smaller databases may still add once the largest has been stopped.
+constexpr Margin kNeighboursMargin{32, kGiB};
+// Every primary that uses this host hears of each change to the ceiling, so it falls in steps.
+constexpr std::uint64_t kCeilingSteps = 8;
 
 // Other programs may fill the disk or free it, so even a host that writes nothing must look.
 constexpr Duration kMeasureEvery = 1s;
@@ -49,6 +53,10 @@ void Space::Watch(Needs needs, std::function<void()> changed) {
   scope_.Spawn(KeepMeasuring());
 }
 
+std::uint64_t Space::NeighboursBytes() const {
+  return needs_.databases() > 1 ? kNeighboursMargin.Of(measured_) : 0;
+}
+
 std::uint64_t Space::KeptFrom(Purpose purpose) const {
   std::uint64_t kept = 0;
   if (purpose > Purpose::kLog) kept += kLogMargin.Of(measured_);
@@ -56,6 +64,7 @@ std::uint64_t Space::KeptFrom(Purpose purpose) const {
   if (purpose > Purpose::kJob) {
     // Every unflushed write may be about to join the largest slice.
     kept += needs_.largest_slice_bytes() + needs_.unflushed_bytes() + kStoppingMargin.Of(measured_);
+    kept += NeighboursBytes();
   }
   return kept;
 }
@@ -80,11 +89,13 @@ Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t
     const std::uint64_t at_best =
         Less(FreeBytes() + ledger_->passing_bytes, reservation.bytes() + KeptFrom(purpose));
     if (at_best < bytes) {
+      ++refusals_;
       Rare<"files: no room">();
       co_return Fail(ErrorKind::kSystem, "the disk has no room for {}: {} is free, and {} is kept",
                      FormatSize(bytes), FormatSize(FreeBytes()), FormatSize(KeptFrom(purpose)));
     }
     if (runtime_.Now() >= deadline) {
+      ++refusals_;
       co_return Fail(ErrorKind::kUnavailable, "other work is using the disk's last {}",
                      FormatSize(at_best));
     }
@@ -101,6 +112,18 @@ void Space::OnWrite(std::uint64_t bytes) {
   if (written_bytes_ > measure_after_bytes_) measure_wanted_.NotifyAll();
 }
 
+// `room_bytes` is what is left of the neighbours' margin.
+std::uint64_t Space::CeilingFor(std::uint64_t room_bytes) const {
+  const std::uint64_t margin = NeighboursBytes();
+  if (measured_.free_bytes <= kLogMargin.Of(measured_) || measured_.short_of_inodes(low_)) return 0;
+  const std::uint64_t step = needs_.largest_database_bytes() / kCeilingSteps;
+  const std::uint64_t steps = room_bytes * kCeilingSteps / (margin + 1);
+  // A flood can take all of the margin before it is stopped. But databases this small could
+  // together fill only a quarter of it, so they go on regardless.
+  const std::uint64_t small = margin / 4 / std::max<std::uint64_t>(needs_.databases(), 1);
+  return std::min(std::max(steps * step, small), (kCeilingSteps - 1) * step);
+}
+
 Task<> Space::Measure() {
   const std::uint64_t written_bytes = written_bytes_;
   const std::uint64_t passing_bytes = ledger_->passing_bytes;
@@ -110,9 +133,15 @@ Task<> Space::Measure() {
   measured_at_ = runtime_.Now();
   written_when_measured_ = written_bytes;
   passing_when_measured_ = std::max(passing_bytes, ledger_->passing_bytes);
-  // Passing bytes may be slow to go, and the log must not run out meanwhile.
-  const std::uint64_t spare =
-      std::min(spare_bytes(), Less(measured_.free_bytes, 2 * kLogMargin.Of(measured_)));
+  const std::uint64_t neighbours_bytes = NeighboursBytes();
+  const std::uint64_t kept_from_all = reserve_bytes() - neighbours_bytes;
+  // Passing bytes may be slow to go, and reserved and unflushed ones are still to come. The log
+  // must not run out meanwhile.
+  const std::uint64_t coming_bytes = ledger_->reserved_bytes + needs_.unflushed_bytes();
+  const std::uint64_t room =
+      std::min(Less(measured_.free_bytes + passing_when_measured_, kept_from_all),
+               Less(measured_.free_bytes, coming_bytes + (2 * kLogMargin.Of(measured_))));
+  const std::uint64_t spare = Less(room, neighbours_bytes);
   measure_after_bytes_ =
       written_bytes +
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
@@ -121,11 +150,13 @@ Task<> Space::Measure() {
   const bool low = spare <= too_little || measured_.short_of_inodes(low_);
   const bool spent =
       measured_.free_bytes + passing_when_measured_ + (kStoppingMargin.Of(measured_) / 2) <=
-          reserve_bytes() ||
+          kept_from_all ||
       measured_.free_bytes <= 2 * kLogMargin.Of(measured_) || measured_.short_of_inodes(low_);
-  const bool changed = low != low_ || spent != spent_;
+  const std::uint64_t ceiling_bytes = low ? CeilingFor(room - spare) : 0;
+  const bool changed = low != low_ || spent != spent_ || ceiling_bytes != ceiling_bytes_;
   low_ = low;
   spent_ = spent;
+  ceiling_bytes_ = ceiling_bytes;
   if (changed) changed_();
 }
 

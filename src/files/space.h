@@ -3,7 +3,8 @@
 // The last of a disk is kept back for the work that frees it. From the bottom up: a margin that
 // only the log uses; room to flush every unflushed write; room to rewrite the largest slice; and
 // room for the writes that are on their way when tenants are stopped. New data stops above all of
-// these, so a full host can still take deletes and reclaim them.
+// these, so a full host can still take deletes and reclaim them. The largest database stops sooner
+// still, which leaves room for its neighbours.
 #pragma once
 
 #include <cstdint>
@@ -36,6 +37,8 @@ class Space {
   struct Needs {
     std::function<std::uint64_t()> unflushed_bytes = [] { return 0; };
     std::function<std::uint64_t()> largest_slice_bytes = [] { return 0; };
+    std::function<std::uint64_t()> largest_database_bytes = [] { return 0; };
+    std::function<std::uint64_t()> databases = [] { return 0; };
   };
 
   // Bytes that count in one of the ledger's sums for as long as this lasts.
@@ -58,7 +61,8 @@ class Space {
 
   Space(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
 
-  // From now on it keeps low() true to the disk, and calls `changed` when that or spent() changes.
+  // From now on it keeps low() true to the disk, and calls `changed` when that, spent() or
+  // ceiling_bytes() changes.
   void Watch(Needs needs, std::function<void()> changed);
 
   // Room that is set aside, and not yet written.
@@ -70,12 +74,17 @@ class Space {
   // Adds `bytes` to the reservation. If other work has the room it waits a while, and then fails
   // with kUnavailable. If there is no such room it fails with kSystem.
   Task<Result<>> Reserve(Share& reservation, Purpose purpose, std::uint64_t bytes);
+  // How often that has failed.
+  [[nodiscard]] std::uint64_t refusals() const { return refusals_; }
   void OnWrite(std::uint64_t bytes);
 
-  // Tenants' data must not grow, and whatever frees space is due now.
+  // No database may grow past ceiling_bytes(), and whatever frees space is due now.
   [[nodiscard]] bool low() const { return low_; }
-  // It is low, and half of the room for writes on their way has gone too. Only removals may use
-  // more.
+  // It is below the size of the largest database, and falls as the others use up their room. Zero
+  // unless the disk is low.
+  [[nodiscard]] std::uint64_t ceiling_bytes() const { return ceiling_bytes_; }
+  // It is low, and half of the room for writes on their way has gone too. Above the ceiling, only
+  // removals may use more.
   [[nodiscard]] bool spent() const { return spent_; }
   // How much new data it can take, once the work under way is done.
   [[nodiscard]] std::uint64_t spare_bytes() const;
@@ -84,9 +93,11 @@ class Space {
   [[nodiscard]] const io::DiskSpace& measured() const { return measured_; }
 
  private:
+  [[nodiscard]] std::uint64_t NeighboursBytes() const;
   [[nodiscard]] std::uint64_t KeptFrom(Purpose purpose) const;
   [[nodiscard]] std::uint64_t FreeBytes() const;
   [[nodiscard]] std::uint64_t RoomFor(Purpose purpose) const;
+  [[nodiscard]] std::uint64_t CeilingFor(std::uint64_t room_bytes) const;
   Task<> Measure();
   Task<> KeepMeasuring();
 
@@ -102,8 +113,10 @@ class Space {
   std::uint64_t written_bytes_ = 0;  // Ever.
   std::uint64_t written_when_measured_ = 0;
   std::uint64_t measure_after_bytes_ = 0;  // Of `written_bytes_`.
+  std::uint64_t refusals_ = 0;
   bool low_ = false;
   bool spent_ = false;
+  std::uint64_t ceiling_bytes_ = 0;
   Signal measure_wanted_;
   Scope scope_;
 };

@@ -17,6 +17,7 @@
 #include "host/missed_deadlines.h"
 #include "host/stranding.h"
 #include "io/patience.h"
+#include "replication/handover_flush.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -364,6 +365,10 @@ Task<> Host::HandOver() {
                                   runtime_.Now() - began < kLeastNotice;) {
     co_await io::Sleep(runtime_, replication::kTick);
     if (const std::size_t left = CountDuties(); left < std::exchange(duties, left)) {
+      progressed = runtime_.Now();
+    }
+    const bool flushing = !replicas_.context().commons.handover_flushes.idle();
+    if (flushing && runtime_.Now() - began < replication::HandoverFlush::kLimit) {
       progressed = runtime_.Now();
     }
   }

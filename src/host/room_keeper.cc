@@ -18,7 +18,8 @@ constexpr Duration kFlushEvery = 1s;
 
 void RoomKeeper::Start() {
   context_.files.errands().space().Watch(
-      {[this] { return context_.memory_bytes; }, [this] { return LargestSliceBytes(); }},
+      {[this] { return context_.memory_bytes; }, [this] { return FindLargest().slice_bytes; },
+       [this] { return FindLargest().database_bytes; }, [this] { return context_.load.replicas; }},
       [this] { OnChanged(); });
   // Opening the log may have found that out, with nobody to tell.
   if (context_.files.errands().space().low()) OnChanged();
@@ -60,25 +61,27 @@ control::Usage RoomKeeper::Usage() const {
   return usage;
 }
 
-std::uint64_t RoomKeeper::LargestSliceBytes() {
-  if (surveyed_bytes_ == context_.load.bytes) return largest_slice_bytes_;
+RoomKeeper::Largest RoomKeeper::FindLargest() {
+  if (surveyed_bytes_ == context_.load.bytes) return largest_;
   surveyed_bytes_ = context_.load.bytes;
-  largest_slice_bytes_ = 0;
+  largest_ = {};
   for (const auto& [id, replica] : replicas_.In(context_)) {
     // One that has yet to arrive may never fit, and must not stop the others' writes.
     if (replica->store().standing() == replication::Standing::kUnsound) {
       surveyed_bytes_.reset();
       continue;
     }
-    largest_slice_bytes_ =
-        std::max(largest_slice_bytes_,
+    largest_.database_bytes = std::max(largest_.database_bytes, FileBytes(*replica));
+    largest_.slice_bytes =
+        std::max(largest_.slice_bytes,
                  replication::LargestSliceBytes(replica->store().history().manifest()));
   }
-  return largest_slice_bytes_;
+  return largest_;
 }
 
 void RoomKeeper::OnChanged() {
   const files::Space& space = context_.files.errands().space();
+  context_.condition.ceiling_bytes = space.ceiling_bytes();
   replicas_.SetCondition(&replication::Condition::disk_spent, space.spent(), &context_);
   if (space.low() == context_.condition.disk_low) return;
   low_since_ = context_.runtime.Now();

@@ -26,13 +26,18 @@ class RoomKeeper {
   [[nodiscard]] control::Usage Usage() const;
 
  private:
-  [[nodiscard]] std::uint64_t LargestSliceBytes();
+  struct Largest {
+    std::uint64_t slice_bytes = 0;
+    std::uint64_t database_bytes = 0;
+  };
+
+  [[nodiscard]] Largest FindLargest();
   void OnChanged();
   Task<> FlushWhileLow();
 
   replication::Replicas& replicas_;
   replication::Context& context_;
-  std::uint64_t largest_slice_bytes_ = 0;
+  Largest largest_;
   std::optional<std::uint64_t> surveyed_bytes_;  // Of all files, when that was found.
   Uptime low_since_{};
   Ballast ballast_{context_.runtime, context_.files.errands()};

@@ -80,6 +80,10 @@ struct Commons {
   // A handover holds up its database while the catalog changes, so the changes that can wait queue
   // here and not there.
   Semaphore changes{32};
+  // Long replays share their threads with all other work, which must not queue behind all of them.
+  Semaphore long_replays{16};
+  // These flushes are hurried. All at once they would hold up every tenant's commits.
+  Semaphore handover_flushes{4};
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
   std::set<DbId> wound_back;

@@ -21,6 +21,7 @@ constexpr std::size_t kBytesPerFile = 640;
 constexpr std::size_t kFetchesAtOnce = 16;
 // The edit follows its files at once. If it is late, they are only fetched again.
 constexpr Duration kLongestSpare = 30s;
+constexpr Duration kSpareReview = 5s;
 // What is left after a round of fetches that took less is not worth hurrying for.
 constexpr Duration kShortRound = 10s;
 // Between attempts to put a file together from damaged copies, which read all of them.
@@ -362,8 +363,11 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
   // Another backup may take all of the time that was allowed. If the edit never comes, what they
   // hold may already be due to go.
   const Duration interval = record_.settings.interval;
-  spares.until = context_.runtime.Now() + errand->time_left() +
-                 std::min({interval / 4, schedule::Allowance(interval) / 2, kLongestSpare});
+  spares.at_least_until =
+      context_.runtime.Now() +
+      std::min({interval / 4, schedule::Allowance(interval) / 2, kLongestSpare});
+  spares.until = spares.at_least_until + errand->time_left();
+  spares.refusals = context_.files.errands().space().refusals();
   spares_.push_back(std::move(spares));
   ExpireSpares();
   fetched_();
@@ -372,11 +376,16 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
 
 void Holdings::ExpireSpares() {
   const Uptime now = context_.runtime.Now();
-  std::erase_if(
-      spares_, [now](const Spares& spares) { return spares.files.empty() || spares.until <= now; });
+  // The output of a job that was given up may have the room that the next needs. If the job is
+  // still alive, its files are stocked again before their edit is logged.
+  const std::uint64_t refusals = context_.files.errands().space().refusals();
+  std::erase_if(spares_, [&](const Spares& spares) {
+    return spares.files.empty() ||
+           now >= (refusals > spares.refusals ? spares.at_least_until : spares.until);
+  });
   if (spares_.empty()) return;
   const Uptime next = std::ranges::min(spares_, {}, &Spares::until).until;
-  expiry_.Set(next - now, [this] { ExpireSpares(); });
+  expiry_.Set(std::min(next - now, kSpareReview), [this] { ExpireSpares(); });
 }
 
 }  // namespace neap::replication

@@ -79,6 +79,8 @@ class Holdings {
   };
   struct Spares {
     Uptime until;
+    Uptime at_least_until;       // Even if other files need their room.
+    std::uint64_t refusals = 0;  // Of files::Space, when they came.
     std::vector<files::FileRef> files;
   };
 

@@ -77,7 +77,7 @@ Task<> Membership::Step() {
     co_await Enlist();
   } else if (record.accept_loss_on && !Blocked()) {
     co_await ChangeInSync(record.config.in_sync);  // So that the override cannot act much later.
-  } else if (Heir() && leader_.FinishJobs() && leader_.Lighten()) {
+  } else if (Heir() && leader_.FinishJobs() && leader_.FinishFlushes()) {
     co_await (turn ? HandOver() : AwaitTurn());
   } else if (!Heir() && families_ != record.settings.all_families() && !Blocked()) {
     co_await (turn ? Reopen() : AwaitTurn());

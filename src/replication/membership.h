@@ -23,6 +23,8 @@ class Membership {
     virtual Task<bool> Pause() = 0;
     // False while jobs in the pool are worth waiting for. A handover would throw them away.
     virtual bool FinishJobs() = 0;
+    // False while a flush is worth waiting for. The heir would have to replay those writes.
+    virtual bool FinishFlushes() = 0;
     virtual void Resume() = 0;
     // Its disk is full, and it can't flush or rewrite. So nothing is purged from any replica.
     [[nodiscard]] virtual bool Cramped() const = 0;

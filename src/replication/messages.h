@@ -25,7 +25,10 @@ struct Condition {
   bool slow = false;  // It is much slower than its peers. They are told that it is leaving, too.
   bool disk_spent = false;  // Beside `disk_low`: it has room only for removals.
   bool stranded = false;    // It can't reach the pool, though its peers can.
+  // Beside `disk_low`: a database may grow to this size all the same. See files/space.h.
+  std::uint64_t ceiling_bytes = 0;
 
+  static constexpr std::size_t kFieldsInV4 = 7;
   static constexpr bool kAdvisory = true;
   bool operator==(const Condition&) const = default;
 

@@ -41,25 +41,24 @@ Duration Cutter::Pause(Uptime now) const {
   return crowded_ ? std::max(next_part_ - now, Duration::zero()) : Duration::zero();
 }
 
-Task<std::optional<Bytes>> Joiner::Add(Entry entry) {
+std::optional<Bytes> Joiner::Add(const Entry& entry) {
   if (entry.part == Part::kWhole) {
     if (!parts_.empty()) Rare<"replication: a transaction's parts were left unfinished">();
     parts_.clear();
-    if (!entry.has_writes()) co_return std::nullopt;
-    co_await breathe_(entry.body.size());
-    co_return std::move(entry.body);
+    if (!entry.has_writes()) return std::nullopt;
+    return entry.body;
   }
-  parts_.push_back(std::move(entry.body));
-  if (entry.part == Part::kLeading) co_return std::nullopt;
+  parts_.push_back(entry.body);
+  if (entry.part == Part::kLeading) return std::nullopt;
 
   Rare<"replication: a transaction's parts were joined">();
   std::size_t size_bytes = 0;
   for (const Bytes& part : parts_) size_bytes += part.size();
   std::string writes;
   writes.reserve(size_bytes);
-  for (const Bytes& part : parts_) co_await AppendGradually(writes, part.view(), breathe_);
+  for (const Bytes& part : parts_) writes += part.view();
   parts_.clear();
-  co_return Bytes(std::move(writes));
+  return Bytes(std::move(writes));
 }
 
 }  // namespace neap::replication

@@ -8,7 +8,6 @@
 #include <optional>
 #include <string>
 
-#include "base/gradual.h"
 #include "io/runtime.h"
 #include "replication/history.h"
 
@@ -40,13 +39,10 @@ class Cutter {
 // Puts writes together again, given all of a log's entries in order.
 class Joiner {
  public:
-  explicit Joiner(Breather breathe) : breathe_(std::move(breathe)) {}
-
   // The writes that this entry completes, if any. Parts that an epoch left unfinished have none.
-  Task<std::optional<Bytes>> Add(Entry entry);
+  [[nodiscard]] std::optional<Bytes> Add(const Entry& entry);
 
  private:
-  Breather breathe_;
   std::vector<Bytes> parts_;
 };
 

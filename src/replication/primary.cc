@@ -1,24 +1,22 @@
 #include "replication/primary.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
-#include "engine/writes.h"
+#include "replication/replay.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
 
-constexpr std::size_t kReplayBytesAtOnce = 256 * kKiB;
 constexpr Duration kChoreLimit = 1min;
 constexpr Duration kConfirmedPause = 1ms;
 
-// Before a handover or a catch-up, a memtable is flushed if it is this much of a full one.
+// Before a catch-up, a memtable is flushed if it is this much of a full one.
 constexpr std::size_t kLightShare = 16;
 constexpr Duration kLightenLimit = 1s;
 constexpr Duration kLightenAgain = 10s;
@@ -58,7 +56,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 
 Task<> Primary::Start(const Uptime& lease_over) {
   co_await Committed(first_index_);
-  const bool had_parts = co_await Replay();
+  const bool had_parts = co_await Replay(context_, store_, engine_);
   while (context_.runtime.Now() < lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
   }
@@ -68,37 +66,6 @@ Task<> Primary::Start(const Uptime& lease_over) {
   readiness_.NotifyAll();
   // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
   if (had_parts) std::ignore = co_await engine_.Flush();
-}
-
-Task<bool> Primary::Replay() {
-  const History& history = store_.history();
-  std::size_t replayed_bytes = 0;
-  const auto breathe = [&](std::size_t bytes) -> Task<> {
-    replayed_bytes += bytes;
-    if (replayed_bytes < kReplayBytesAtOnce) co_return;
-    replayed_bytes = 0;
-    co_await io::Yield(context_.runtime);
-  };
-  Joiner joiner(breathe);
-  bool had_parts = false;
-  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
-  for (LogIndex index = flushed + 1; index <= history.last().index; ++index) {
-    const Entry entry = history.at(index);
-    had_parts |= entry.part != Part::kWhole;
-    std::optional<Bytes> writes = co_await joiner.Add(entry);
-    if (!writes) continue;
-    const std::size_t families = store_.record().settings.all_families();
-    if (entry.part == Part::kWhole || engine::CheckWrites(writes->view(), families)) {
-      for (std::string_view rest = writes->view();; co_await io::Yield(context_.runtime)) {
-        engine_.Replay(index, entry.time, writes->Share(engine::TakeWrites(rest)));
-        if (rest.empty()) break;
-      }
-    } else {
-      spdlog::error("{}: the parts up to entry {} make no writes that a primary could have logged",
-                    store_.record().name, index);
-    }
-  }
-  co_return had_parts;
 }
 
 Task<Result<Served>> Primary::Serve(engine::Intent intent, engine::Engine::Body body) {
@@ -316,6 +283,12 @@ bool Primary::Lighten() {
   return scope_.empty() || now - *lightened_ >= kLightenLimit;
 }
 
+bool Primary::FinishFlushes() {
+  const Condition& own = context_.condition;
+  return !serving() ||
+         handover_flush_.Finish(own.failing || own.slow || store_.stripped() || Cramped());
+}
+
 bool Primary::FinishJobs() {
   const Condition& own = context_.condition;
   const bool suffering = own.leaving || own.failing || own.slow || own.last_resort() ||
@@ -395,6 +368,14 @@ bool Primary::OutOfSlack() const {
     if (follower.short_of_space() && follower.condition().disk_spent) return true;
   }
   return context_.condition.disk_spent;
+}
+
+std::uint64_t Primary::CeilingBytes() const {
+  std::uint64_t least = context_.condition.disk_low ? context_.condition.ceiling_bytes : UINT64_MAX;
+  for (const Follower& follower : followers_) {
+    if (follower.short_of_space()) least = std::min(least, follower.condition().ceiling_bytes);
+  }
+  return least;
 }
 
 std::string Primary::Obstacle() const {

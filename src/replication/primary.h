@@ -10,6 +10,7 @@
 
 #include "engine/engine.h"
 #include "replication/confirmations.h"
+#include "replication/handover_flush.h"
 #include "replication/membership.h"
 #include "replication/parts.h"
 #include "replication/primary_clock.h"
@@ -55,6 +56,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   // A host that one of its copies is on and that is short of disk space.
   [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
   [[nodiscard]] bool OutOfSlack() const override;
+  [[nodiscard]] std::uint64_t CeilingBytes() const override;
 
   void OnStored() { Advance(); }
   void OnRecord();
@@ -92,6 +94,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   bool Lighten() override;
   [[nodiscard]] bool Awaited() const override { return !requests_.empty(); }
   bool FinishJobs() override;
+  bool FinishFlushes() override;
   Task<bool> Pause() override;
   void Resume() override;
   [[nodiscard]] bool Cramped() const override {
@@ -103,8 +106,6 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
            confirmations_.Mark();
   }
   Task<> Start(const Uptime& lease_over);
-  // Returns whether there were any parts.
-  Task<bool> Replay();
   Task<Result<>> Perform(Requests::Request& request, engine::Intent intent,
                          engine::Engine::Body body);
   Task<Result<>> WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work);
@@ -136,6 +137,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   Membership membership_;
   engine::Engine engine_;
   PrimaryClock clock_;
+  HandoverFlush handover_flush_{context_, store_.id(), engine_, [this] { membership_.Wake(); }};
   Requests requests_;
   Requests chores_;
   Scope scope_;

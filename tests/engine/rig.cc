@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "engine/memtable.h"
 
 namespace neap::engine {
 namespace {
@@ -34,9 +35,11 @@ OneCopy::OneCopy(Shared& shared, Stored& stored)
       engine_(shared, stored.id, stored.settings, stored.manifest, *this) {
   ++stored.last.epoch;
   Hold(Files(stored.manifest));
+  const std::shared_ptr<Memtable> replayed = engine_.NewMemtable();
   for (const Stored::Entry& entry : stored.entries) {
-    if (!entry.writes.empty()) engine_.Replay(entry.index, entry.time, entry.writes);
+    if (!entry.writes.empty()) replayed->Add(entry.index, entry.time, entry.writes);
   }
+  engine_.Adopt(std::move(*replayed));
   engine_.Start();
 }
 

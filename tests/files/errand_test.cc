@@ -171,6 +171,17 @@ TEST_F(ErrandTest, AJobWaitsAWhileForAnothersRoom) {
   EXPECT_TRUE(world_.Run(Begin({}, 20 * kMiB)->Reserve()));
 }
 
+TEST_F(ErrandTest, TenantsAreStoppedBeforeJobsHaveWrittenWhatTheyReserved) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;
+  errands_->space().Watch({.unflushed_bytes = [] { return kMiB; }}, [] {});
+  for (const auto& [mib, low] : {std::pair(28, false), {30, true}, {20, false}}) {
+    const ErrandRef job = Begin(1h, mib * kMiB);
+    ASSERT_TRUE(world_.Run(job->Reserve()));
+    world_.RunFor(2s);
+    EXPECT_EQ(errands_->space().low(), low) << mib;
+  }
+}
+
 TEST_F(ErrandTest, AJobThatMayNotFitIsTriedOnlyNowAndThen) {
   disk_.conditions().capacity_bytes = 32 * kMiB;
   EXPECT_TRUE(world_.Run(Begin({}, 40 * kMiB)->Reserve()));

@@ -1,0 +1,24 @@
+# 13.2: a failover waited for the sum of its replays
+
+**Found by** a test of faults at the peak, on real processes. Failovers had been measured only with little unflushed data.
+
+**How it showed.** A host led 100 databases with 180,000 unflushed keys each, and was killed. Writes paused for about 3.7 s, where half a second is promised.
+
+**Cause.** Each of two heirs had to index 9 million keys. All replays took turns on its one loop, so every database waited for all of them.
+
+**Fix.** `replication/replay.cc` builds each memtable on another thread, from a copy of the `History`. That shares the log's sealed chunks, so the loop does nothing for each entry.
+The work owns all that it touches, and its result is dropped if the replica has stopped leading. At most 16 long replays are handed to the threads at once, so short ones and flushes pass the rest.
+
+| other option | why not |
+| --- | --- |
+| The loop lists the entries and joins parts, as in [the unreleased work](../refused-work.md) | With one key in each entry, the loop would still visit 9 million |
+| Bound a host's unflushed keys | It costs flushes and merges all the time. A lower `memory` does the same |
+| Backups keep memtables | Each write would be indexed three times |
+
+**Cost.** None while serving. A failover now uses up to 16 cores for a moment.
+
+**What remains.** The pause is still about 0.2 s, and the heir's unflushed keys divided by its free cores. A host with few cores gains less.
+
+**Why it was missed.** Simulated work takes no time, and the audit's databases are few and small.
+
+**Tests.** `UnflushedFailover.AReplayDoesNotWaitForTurnsOfABusyLoop` and `AReplicaMayStopLeadingWhileItsReplayRuns`.
