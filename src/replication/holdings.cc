@@ -339,7 +339,12 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
   const files::Supply supply{
       .db = record_.id, .peers = {primary->peer}, .try_recipe = stock.of_job};
   const files::ErrandRef errand = context_.files.errands().Begin(terms);
-  if (terms.write_bytes > 0) NEAP_CO_TRY(co_await errand->Reserve());
+  if (terms.write_bytes > 0) {
+    const Result<> reserved = co_await errand->Reserve();
+    // What each failed try of a rewrite left here would otherwise keep the next from fitting.
+    if (!reserved && stock.of_job) DropSpares();
+    NEAP_CO_TRY(reserved);
+  }
   std::vector<Task<Result<files::FileRef>>> fetches;
   fetches.reserve(stock.files.size());
   for (const FileInfo& info : stock.files) {

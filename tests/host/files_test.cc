@@ -368,29 +368,37 @@ TEST(Spares, AFileWhoseEditNeverComesLeavesABackupWithinTheLateness) {
   EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
 }
 
-// Its job was given up with most of an hour left.
+// Sends host 1 a job's output that takes most of its disk. No edit follows.
+Result<> StockLargeOutput(Cluster& cluster, Duration within) {
+  sim::World& world = cluster.world();
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  cluster.machine(1).disk().conditions().capacity_bytes = 8 * kMiB;
+  world.RunFor(2s);
+  files::FileStore& store = cluster.replica(0).context().files;
+  const auto writer = world.Run(store.Create(Cluster::kDb, world.WallTime())).value();
+  NEAP_TRY(world.Run(writer->Append(Bytes(std::string(5 * kMiB, 'v')))));
+  const files::WrittenFile made = world.Run(writer->Finish()).value();
+  return world.Run(cluster.replica(1).store().holdings().Stock(
+      {.db = Cluster::kDb, .files = {made.info}, .of_job = true, .within = within}));
+}
+
 TEST(Spares, OneThatWasSentAtLeisureGivesWayToWorkThatLacksRoom) {
   Cluster cluster(3);
   sim::World& world = cluster.world();
-  cluster.Change([](catalog::Database& record) { record.settings.interval = 168h; });
-  sim::Disk& disk = cluster.machine(1).disk();
-  disk.conditions().capacity_bytes = 8 * kMiB;
-  world.RunFor(2s);
-  {
-    files::FileStore& store = cluster.replica(0).context().files;
-    const auto writer = world.Run(store.Create(Cluster::kDb, world.WallTime())).value();
-    ASSERT_TRUE(world.Run(writer->Append(Bytes(std::string(5 * kMiB, 'v')))));
-    const files::WrittenFile made = world.Run(writer->Finish()).value();
-    const replication::Stock stock{
-        .db = Cluster::kDb, .files = {made.info}, .of_job = true, .within = 50min};
-    ASSERT_TRUE(world.Run(cluster.replica(1).store().holdings().Stock(stock)));
-  }
+  ASSERT_TRUE(StockLargeOutput(cluster, 50min));
   world.RunFor(1min);
   files::Space& space = cluster.replica(1).context().files.errands().space();
   files::Space::Share room = space.NewReservation();
   ASSERT_FALSE(world.Run(space.Reserve(room, files::Purpose::kJob, 5 * kMiB)));
   world.RunFor(10s);
   EXPECT_TRUE(world.Run(space.Reserve(room, files::Purpose::kJob, 5 * kMiB)));
+}
+
+TEST(Spares, ThoseOfAFailedTryGiveWayToTheNextAtOnce) {
+  Cluster cluster(3);
+  ASSERT_TRUE(StockLargeOutput(cluster, 0s));
+  ASSERT_FALSE(StockLargeOutput(cluster, 0s));
+  EXPECT_TRUE(StockLargeOutput(cluster, 0s));
 }
 
 // Its primary had a file of unknown age, and so gave that as the age of this one.
