@@ -9,6 +9,7 @@
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
+#include "admin/unseen_service.h"
 #include "catalog/overruling.h"
 
 namespace neap::admin {
@@ -113,11 +114,21 @@ class Rebuild {
 
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
+  [[nodiscard]] Result<> CheckNoneServes() const {
+    const auto overruled = [](const Lost& lost) {
+      return lost.kind != kWhole && lost.kind != kDropped;
+    };
+    if (std::ranges::none_of(lost_, overruled)) return {};
+    const std::vector<catalog::Node> hosts = MayBeServing(cluster_, survey_);
+    return hosts.empty() ? Result<>() : consent_.check_stopped(hosts);
+  }
+
   Task<Result<Rebuilt>> Run() {
     // The plan is for this catalog alone. In a later one it could undo a drop.
     NEAP_CO_LET(life_, co_await cluster_.Persevere([&] { return cluster_.catalog().Life(); }));
     NEAP_CO_TRY(co_await Plan());
     NEAP_CO_TRY(CheckShown());
+    NEAP_CO_TRY(CheckNoneServes());
     // Until the end, lest a rebuild that is cut off leave the catalog looking whole.
     if (partial_) NEAP_CO_TRY(co_await SetReserved({kEveryName}, true));
     NEAP_CO_TRY(co_await PutBackDirectory());

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/migration.h"
 #include "admin/survey.h"
 
 namespace neap::admin {
@@ -35,6 +36,8 @@ struct Consent {
   std::vector<std::string> revive;
   // From ListLosses. If more than this would be lost, nothing is done.
   std::optional<std::vector<std::string>> shown;
+  // Asked before anything is done, if silent hosts may still be serving what would be overruled.
+  CheckStopped check_stopped = [](const std::vector<catalog::Node>&) { return Result<>(); };
 };
 
 // What a rebuild that accepts loss would go ahead without, a clause for each. It changes nothing.

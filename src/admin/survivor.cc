@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "admin/missed_orders.h"
+#include "admin/unseen_service.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/overruling.h"
@@ -94,7 +95,10 @@ replication::LogEnds LogsOf(const DatabaseView& view) {
 class Override {
  public:
   Override(Cluster& cluster, const DatabaseView& shown, NodeName survivor)
-      : cluster_(cluster), shown_(shown.record), survivor_(std::move(survivor)) {
+      : cluster_(cluster),
+        shown_(shown.record),
+        was_unseen_(CouldServeUnseen(shown)),
+        survivor_(std::move(survivor)) {
     for (const auto& [host, last] : LogsOf(shown))
       terms_.logs.push_back({host, last.epoch, last.index});
     terms_.missing_files = shown.replicas.at(survivor_).missing_files;
@@ -131,7 +135,10 @@ class Override {
   Task<Result<>> Renew(const DatabaseView& view) {
     const Database& record = view.record;
     const ReplicaReport* const kept = Seen(view, survivor_);
-    if (kept == nullptr || !Covers(terms_, survivor_, kept->missing_files, LogsOf(view))) {
+    const bool went_on =
+        CouldServeUnseen(view) && !(was_unseen_ && record.config.in_sync == shown_.config.in_sync);
+    if (went_on || kept == nullptr ||
+        !Covers(terms_, survivor_, kept->missing_files, LogsOf(view))) {
       co_return Fail(ErrorKind::kInvalid,
                      "the replicas of '{}' are no longer as they were shown, so this went no "
                      "further. Run this again to see them",
@@ -160,6 +167,7 @@ class Override {
 
   Cluster& cluster_;
   const Database shown_;
+  const bool was_unseen_;
   const NodeName survivor_;
   catalog::LossTerms terms_;
   const Uptime serve_by_ = cluster_.runtime().Now() + kSecondCopyWait;

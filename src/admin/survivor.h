@@ -21,6 +21,7 @@ namespace neap::admin {
 
 // Lets `survivor` lead with what `shown` says that it has. Acknowledged writes that it lacks are
 // lost for good. Fails, and leaves nothing in force, if that has come to cost more than was shown.
+// The hosts that MayBeServing names must have stopped: see admin/unseen_service.h.
 // Returns when it leads; it then serves as soon as it has caught up a second copy.
 Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DatabaseView shown, NodeName survivor);
 

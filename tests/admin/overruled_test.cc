@@ -1,7 +1,6 @@
 // Hosts that an accepted loss left behind come back first, to a catalog that has been lost.
-#include <gtest/gtest-spi.h>
-
 #include "admin/survivor.h"
+#include "admin/unseen_service.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -118,7 +117,22 @@ TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
 }
 
-class OverruledHostsThatRunOn : public LostCatalogTest {};
+class OverruledHostsThatRunOn : public LostCatalogTest {
+ protected:
+  // Hosts 0 and 1 then serve, and reach only each other.
+  void CutOffTheTwoInSync() {
+    Kill({2});
+    ASSERT_EQ(rig.Do(0, {"SET", "k", "before"}), "OK");
+    for (const std::size_t host : {0, 1}) {
+      rig.machine(host).consensus().conditions().reachable = false;
+      sim::World::Cut(rig.machine(host), rig.desk());
+      for (const std::size_t other : {2, 3, 4})
+        sim::World::Cut(rig.machine(host), rig.machine(other));
+    }
+    Start({2});
+    ASSERT_EQ(rig.Do(0, {"SET", "k", "cut off"}), "OK");
+  }
+};
 
 // Host 0 has only been cut off, for all that it can tell, and hosts 2 and 3 may have gone on.
 TEST_F(OverruledHostsThatRunOn, AreRuledOutOnlyIfNoTwoHostsAreSilent) {
@@ -131,23 +145,39 @@ TEST_F(OverruledHostsThatRunOn, AreRuledOutOnlyIfNoTwoHostsAreSilent) {
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
 }
 
-// Expected to fail: bug 21.61.
-TEST_F(OverruledHostsThatRunOn, DoNotServeWhileTheyAreCutOff) {
-  Kill({2});
-  ASSERT_EQ(rig.Do(0, {"SET", "k", "given up"}), "OK");
-  for (const std::size_t host : {0, 1}) {
-    rig.machine(host).consensus().conditions().reachable = false;
-    sim::World::Cut(rig.machine(host), rig.desk());
-    for (const std::size_t other : {2, 3, 4})
-      sim::World::Cut(rig.machine(host), rig.machine(other));
-  }
+// Bug 21.61.
+TEST_F(OverruledHostsThatRunOn, AreNamedBeforeALossIsAccepted) {
+  CutOffTheTwoInSync();
+  EXPECT_EQ(NameSome(MayBeServing(rig.admin(), rig.Show("acme"))), "host-0, host-1");
+}
+
+TEST_F(OverruledHostsThatRunOn, AreNotNamedIfTheyNeedAReplicaThatAnswers) {
+  Kill({0, 1, 2});
   Start({2});
-  rig.Must(AcceptLoss(rig.admin(), rig.Show("acme"), "host-2"));
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-2", "host-3"}; });
-  world.RunFor(10s);
-  ASSERT_EQ(rig.Do(2, {"SET", "k", "since"}), "OK");
-  const std::string read = rig.Do(0, {"GET", "k"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, "given up") << "bug 21.61", "bug 21.61");
+  EXPECT_THAT(MayBeServing(rig.admin(), rig.Show("acme")), IsEmpty());
+}
+
+TEST_F(OverruledHostsThatRunOn, AreNotOverruledIfTheyWentOnWhileTheOperatorThought) {
+  Kill({2});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  Kill({0, 1});
+  Start({1, 2});
+  const DatabaseView shown = rig.Show("acme");
+  ASSERT_THAT(MayBeServing(rig.admin(), shown), IsEmpty());
+  Kill({2});
+  Start({0});
+  CutOffTheTwoInSync();
+  EXPECT_THAT(Refusal(AcceptLoss(Operator(), shown, "host-2")), HasSubstr("no longer as they"));
+}
+
+TEST_F(OverruledHostsThatRunOn, KeepARebuildFromAcceptingALoss) {
+  CutOffTheTwoInSync();
+  LoseTheCatalog();
+  const auto refuse = [](const std::vector<catalog::Node>& hosts) -> Result<> {
+    return Fail(ErrorKind::kInvalid, "{}", NameSome(hosts));
+  };
+  EXPECT_EQ(Refusal(RebuildCatalog(Operator(), true, {.check_stopped = refuse})), "host-0, host-1");
+  EXPECT_THAT(rig.Must(rig.admin().catalog().List()), IsEmpty());
 }
 
 }  // namespace

@@ -201,6 +201,20 @@ def test_the_last_copy_leads_only_when_an_operator_accepts_loss(cluster):
     assert holds(cluster.redis("acme"), data)
 
 
+def test_no_loss_is_accepted_while_the_replicas_in_sync_may_still_run(cluster):
+    """Bug 21.61. To the command, a pause looks like a partition behind which they serve."""
+    cluster.create("acme")
+    cluster.kill("host-2")
+    wait_until(lambda: set(cluster.json("db", "show", "acme")["in_sync"]) == {"host-0", "host-1"})
+    cluster.pause("host-0", "host-1")
+    cluster.up()
+    accept = "db", "accept-loss", "acme", "--yes"
+    message = refusal(*accept, "--cluster", cluster.file)
+    assert "host-0, host-1" in message and "--all-stopped" in message
+    cluster.kill("host-0", "host-1")  # Their ports show that.
+    assert "--all-stopped" not in cluster.run(*accept, "--timeout", "1s", check=False).stderr
+
+
 def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):
     client = cluster.create("acme")
     data = fill(client, 100)

@@ -6,6 +6,7 @@
 #include "admin/recovery.h"
 #include "admin/strays.h"
 #include "cli/commands.h"
+#include "cli/operate/all_stopped.h"
 #include "cli/operate/operating.h"
 #include "cli/operate/pool_load.h"
 
@@ -67,6 +68,7 @@ struct RebuildOptions : OperatingOptions {
   bool accept_loss = false;
   std::vector<std::string> revive;
   bool yes = false;
+  bool all_stopped = false;
 };
 
 Task<Result<admin::Consent>> AskConsent(admin::Cluster& cluster, const RebuildOptions& options) {
@@ -81,6 +83,9 @@ Task<Result<admin::Consent>> AskConsent(admin::Cluster& cluster, const RebuildOp
         fmt::join(*consent.shown, "\n  "));
   }
   NEAP_CO_TRY(Confirm(action, options.yes));
+  consent.check_stopped = [&options](const std::vector<catalog::Node>& silent) {
+    return ConfirmStopped(silent, options.all_stopped, kOverruledServeOn);
+  };
   co_return consent;
 }
 
@@ -165,6 +170,7 @@ void AddClusterCommands(CLI::App& neap) {
           "Include these too, though they may have been dropped or have moved")
       ->type_name("NAME,...")
       ->needs(accept_loss);
+  AddAllStoppedFlag(rebuild.command, rebuild.options.all_stopped)->needs(accept_loss);
   AddYesFlag(rebuild.command, rebuild.options.yes);
   AddTimeoutFlag(rebuild.command, rebuild.options);
 }

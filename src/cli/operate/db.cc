@@ -6,8 +6,10 @@
 #include "admin/set_aside.h"
 #include "admin/strays.h"
 #include "admin/survivor.h"
+#include "admin/unseen_service.h"
 #include "admin/verify.h"
 #include "cli/commands.h"
+#include "cli/operate/all_stopped.h"
 #include "cli/operate/insight_output.h"
 #include "cli/operate/operating.h"
 #include "cli/operate/pool_load.h"
@@ -359,6 +361,7 @@ Task<Result<Outcome>> Salvage(admin::Cluster& cluster, const SalvageOptions& opt
 struct AcceptLossOptions : NamedOptions {
   std::optional<NodeName> host;
   bool yes = false;
+  bool all_stopped = false;
 };
 
 Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOptions& options) {
@@ -371,6 +374,8 @@ Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOption
                           "it lacks will be lost for good, even if the other replicas return",
                           host, options.name, loss),
               options.yes));
+  NEAP_CO_TRY(
+      ConfirmStopped(admin::MayBeServing(cluster, before), options.all_stopped, kOverruledServeOn));
   NEAP_CO_LET(const admin::DatabaseView view, co_await admin::AcceptLoss(cluster, before, host));
   std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
                                  view.record.config.primary, options.name, loss);
@@ -420,6 +425,7 @@ void AddDbCommands(CLI::App& neap) {
       .add_option("--on", loss.options.host, "The replica to keep; by default, the most recent")
       ->type_name("HOST");
   AddYesFlag(loss.command, loss.options.yes);
+  AddAllStoppedFlag(loss.command, loss.options.all_stopped);
 }
 
 }  // namespace neap::cli

@@ -1,12 +1,11 @@
 // cli/operate/upgrade.cc: `neap upgrade`.
 #include "admin/upgrade.h"
 
-#include <unistd.h>
-
 #include "admin/migration.h"
 #include "base/version.h"
 #include "cli/commands.h"
 #include "cli/local/local_layout.h"
+#include "cli/operate/all_stopped.h"
 #include "cli/operate/old_expiries.h"
 #include "cli/operate/operating.h"
 
@@ -98,19 +97,8 @@ Result<> CheckStopped(std::vector<catalog::Node> silent,
       return local.name == node.name && local.peer == node.peer;
     });
   });
-  if (silent.empty() || all_stopped) return {};
-  const std::string names = admin::NameSome(silent);
-  if (isatty(STDIN_FILENO) == 0) {
-    return Fail(ErrorKind::kInvalid,
-                "these nodes do not answer, but may be paused, cut off or starting: {}. Make sure "
-                "that each has stopped, and say so with --all-stopped",
-                names);
-  }
-  return Confirm(fmt::format("take your word that these nodes have stopped, and are not just "
-                             "paused, cut off or starting: {}.\nNo earlier release can then run "
-                             "the cluster again",
-                             names),
-                 false);
+  return ConfirmStopped(silent, all_stopped,
+                        "After this no earlier release can run the cluster again");
 }
 
 Result<Format> Migrate(const UpgradeOptions& options,
@@ -176,12 +164,7 @@ void AddUpgradeCommand(CLI::App& neap) {
           ->excludes(finish);
   AddPath(command, "--dir", options.dir, "With --offline: the folder of a cluster from `neap up`")
       ->needs(offline);
-  // Spares a script the question. It is off since a node that is only cut off would go on in the
-  // old format. Turn it on once you have seen each stop. See journal/offline-migration.md.
-  command
-      .add_flag("--all-stopped", options.all_stopped,
-                "With --offline: every host and worker that does not answer has stopped")
-      ->needs(offline);
+  AddAllStoppedFlag(command, options.all_stopped)->needs(offline);
   AddOldExpiriesFlag(command, options.old_expiries);
   AddTimeoutFlag(command, options);
 }

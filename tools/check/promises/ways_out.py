@@ -81,8 +81,8 @@ class WaysOut(Drills):
             self.fleet.start(host)
             until(lambda: self.fleet.ready(host), 10)
             with self.fleet.cut([(host, member) for member in ETCD] * chance.randrange(2), 100):
-                said = self.fleet.neap("db", "accept-loss", witness.name, "--yes", "--timeout",
-                                       "3s", limit=chance.choice((6, 30)))
+                said = self.fleet.neap("db", "accept-loss", witness.name, "--yes", "--all-stopped",
+                                       "--timeout", "3s", limit=chance.choice((6, 30)))
                 self.fleet.kill(host)
             with self.levers.fault("disk emptied", [host], using="disk"):
                 for folder in self.fleet.folders(host):
