@@ -149,6 +149,7 @@ Task<Result<Etcd::Swapped>> Etcd::SwapIf(std::vector<Item> conditions, Item guar
   Json compare = Json::array({Comparison(guard)});
   for (const Item& condition : conditions) {
     compare.push_back(Comparison(condition));
+    operation.conditions.push_back(condition.key);
     operation.size_bytes += SizeOf(condition);
   }
   if (operation.width + (operation.only_deletes ? 1 : 0) >= kMaxOperations ||
@@ -247,7 +248,9 @@ std::vector<Etcd::Operation> Etcd::TakeBatch(Queue& queue) {
       next.reply.Set(Fail(ErrorKind::kUnavailable, "etcd is not keeping up"));
       continue;
     }
-    if (std::ranges::any_of(next.keys, [&](const auto& key) { return touched.contains(key); })) {
+    const auto is_touched = [&](const std::string& key) { return touched.contains(key); };
+    if (std::ranges::any_of(next.keys, is_touched) ||
+        std::ranges::any_of(next.conditions, is_touched)) {
       put_off.push_back(std::move(next));
       continue;
     }

@@ -56,8 +56,9 @@ class Etcd final : public io::Consensus {
   // A Get or a Swap, as one operation of a transaction.
   struct Operation {
     Json request;
-    std::vector<std::string> keys;  // That no other operation in the transaction may touch.
-    std::size_t width = 0;          // Of its own longest list of operations.
+    std::vector<std::string> keys;        // That no other operation in the transaction may touch.
+    std::vector<std::string> conditions;  // Keys that no earlier one there may touch.
+    std::size_t width = 0;                // Of its own longest list of operations.
     std::size_t size_bytes = 0;
     bool only_deletes = false;
     Uptime queued{};

@@ -238,6 +238,22 @@ TEST_F(EtcdTest, ACrashWhileADeleteIsCompactedTakesBackNoRevision) {
   EXPECT_FALSE(etcd().frozen());
 }
 
+// Bug 22.113. They are sent in one turn, and etcd makes all of a batch's comparisons first.
+TEST_F(EtcdTest, OfTwoSwapsThatRuleEachOtherOutOnlyOneApplies) {
+  StartCluster(1);
+  std::size_t applied = 0;
+  Do(ForEach(2, 2, [&](std::size_t i) -> Task<Result<>> {
+    const Item own{std::to_string(i), std::nullopt};
+    const Item other{std::to_string(1 - i), std::nullopt};
+    const Item change{own.key, "taken"};
+    NEAP_CO_LET(const Swapped swapped,
+                co_await etcd().SwapIf(std::vector(1, other), own, std::vector(1, change)));
+    if (swapped.applied) ++applied;
+    co_return {};
+  }));
+  EXPECT_EQ(applied, 1);
+}
+
 TEST_F(EtcdTest, DeletesAreBatchedWithinEtcdsLimits) {
   StartCluster(1);
   Do(ForEach(600, 600, [&](std::size_t i) -> Task<Result<>> {
