@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/rare.h"
+#include "engine/view.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -15,8 +16,8 @@ constexpr std::size_t kIdsAtOnce = 16;
 constexpr std::size_t kVisitsAtOnce = 256;
 constexpr std::size_t kVisitCost = kOperationCost / 8;
 
-// The id that a value would name if it were a head.
-std::optional<CollectionId> IdNamedBy(const Bytes& value) {
+std::optional<CollectionId> IdNamedBy(std::string_view stored) {
+  const Bytes value(nullptr, stored);
   Decoder decoder(value);
   const auto head = decoder.Take<Head>();
   return decoder.failed() ? std::nullopt : head.id;
@@ -151,24 +152,46 @@ Task<Result<>> Orphans::Reunite() {
   co_return {};
 }
 
+// Such a head is in the memtables that there are now, or in its slice's runs at any later time. It
+// looks at no later write to those, and takes a slice's runs once, lest it run after a tenant's new
+// keys.
 Task<Result<std::map<CollectionId, Orphans::Name>>> Orphans::FindHeads(const Ids& ids) {
+  if (memtables_.behind()) co_await memtables_.CaughtUp();
+  Meter& meter = context_.chores;
+  const auto rest = [&meter] { return meter.Rest(); };
+  const std::shared_ptr<Memtable> frozen = memtables_.frozen();
+  const std::shared_ptr<Memtable> active = memtables_.NewMemtable();
+  {
+    const std::shared_ptr<Memtable> growing = memtables_.active();
+    co_await active->AddAll(*growing, rest);
+  }
   std::map<CollectionId, Name> heads;
+  const auto search = [&](FamilyIndex family, KeyRange range, Runs runs) -> Task<Result<>> {
+    const auto visit = [&](const table::Entry& entry) {
+      const std::optional<CollectionId> id = entry.typed ? IdNamedBy(entry.value) : std::nullopt;
+      if (id && ids.contains(*id)) heads[*id] = {family, std::string(entry.key)};
+      return true;
+    };
+    while (heads.size() < ids.size()) {
+      if (meter.MustRest()) co_await meter.Rest();
+      for (const auto& memtable : {frozen, active}) {
+        if (memtable) co_await memtable->Order(family, rest);
+      }
+      View view(family, range, runs, {}, {active, frozen}, {.visits = kVisitsAtOnce});
+      NEAP_CO_LET(auto next, co_await view.Walk(Contents::kKeysAndValues, meter, visit));
+      meter.Spend(kOperationCost + ((kVisitsAtOnce - view.visits_left()) * kVisitCost));
+      if (!next) break;
+      range.start = *std::move(next);
+    }
+    co_return {};
+  };
   for (FamilyIndex family = 0; family < tree_.families(); ++family) {
     if (family == context_.settings.hidden_family()) continue;
-    for (Page page{.next = ""}; page.next && heads.size() < ids.size();) {
-      const KeyRange rest{*std::move(page.next)};
-      NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-        NEAP_CO_LET(
-            page, co_await transaction.Scan(family, rest, kVisitsAtOnce, Contents::kKeysAndValues));
-        for (const Page::Item& item : page.items) {
-          const std::optional<CollectionId> id = IdNamedBy(item.value);
-          if (!id || !ids.contains(*id)) continue;
-          // A string may look like a head.
-          NEAP_CO_LET(const auto value, co_await transaction.Get(family, item.key.view()));
-          if (value && value->typed) heads[*id] = {family, std::string(item.key.view())};
-        }
-        co_return {};
-      }));
+    for (std::optional<std::string> start = ""; start && heads.size() < ids.size();) {
+      NEAP_CO_LET(const Place place, co_await tree_.Locate(family, *start));
+      KeyRange range{*std::exchange(start, place.bounds.end), place.bounds.end};
+      Runs runs = place.slice ? tree_.Layers(*place.slice) : Runs();
+      NEAP_CO_TRY(co_await search(family, std::move(range), std::move(runs)));
     }
   }
   co_return heads;

@@ -170,6 +170,52 @@ TEST(SearchForOrphans, DoesNotRunAfterNewCollections) {
   EXPECT_GT(made, 4 * kAtOnce) << "there was no race";
 }
 
+// Bug 22.114. A salvage took an id's first entry, and its head lies behind keys that keep coming.
+TEST(SearchForOrphans, DoesNotRunAfterNewKeysForAHead) {
+  constexpr std::uint64_t kAtOnce = 4000;
+  constexpr std::uint64_t kMost = 100 * kAtOnce;
+  Rig rig({});
+  Stored& db = rig.Create({.interval = 24h});
+  rig.host().disk().conditions().cache_hit_chance = 1;
+  const std::string first = PrefixOf(CollectionId{1});
+  std::uint64_t made = 0;
+  const auto make = [&](Transaction& transaction) {
+    for (const std::uint64_t end = made + kAtOnce; made < end; ++made)
+      transaction.Put(0, fmt::format("a{:09}", made), "", {});
+  };
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    PutHead(transaction, "z", CollectionId{1});
+    transaction.Put(1, first + "member", "", {});
+    transaction.Put(1, PrefixOf(CollectionId{0}), Encode(Owner{0, "gone"}), {});
+    for (int i = 0; i < 4; ++i) make(transaction);
+  }));
+  rig.Flush(db);
+
+  // It begins once the orphan has been deleted.
+  db.settings.purge_before = rig.world.WallTime();
+  rig.engine(db).OnSettings();
+  ASSERT_TRUE(rig.world.RunUntil([&db, last = db.last.index] {
+    return db.last.index > last && !db.entries.empty() && !db.entries.back().writes.empty();
+  }));
+  bool reunited = false;
+  const auto look_and_make = [&](Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_LET(const auto entry, co_await transaction.Get(1, first));
+    reunited = entry.has_value();
+    make(transaction);
+    co_return {};
+  };
+  const auto race = [&]() -> Task<Result<>> {
+    while (!reunited && made < kMost) {
+      NEAP_CO_TRY(co_await rig.engine(db).Transact({}, look_and_make));
+      co_await io::Yield(rig.shared().runtime);
+    }
+    co_return {};
+  };
+  ASSERT_TRUE(rig.world.Run(race()));
+  EXPECT_TRUE(reunited) << made;
+  EXPECT_GT(made, 6 * kAtOnce) << "there was no race";
+}
+
 // The search reads block by block, where the pool reads a slice in a few strides.
 TEST(SearchForOrphans, IsKeptShortEnoughForTheDeadline) {
   constexpr Duration kShortInterval = 20s;
