@@ -8,6 +8,7 @@
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
 #include "admin/waiting.h"
+#include "catalog/inherited_ttls.h"
 #include "catalog/password.h"
 
 namespace neap::admin {
@@ -83,6 +84,14 @@ Task<Result<Database>> AwaitCopy(Cluster& cluster, Database copy) {
                  "{}This can't be run again, since '{}' has been dropped. `neap why {}` tells "
                  "whether the copy has got its data",
                  stuck, source->name, copy.name);
+}
+
+Task<Result<Database>> Admit(Cluster& cluster, Admitter& admitter, const Database& draft) {
+  if (draft.origin && draft.origin->source) {
+    NEAP_CO_TRY(co_await cluster.Persevere(
+        [&] { return catalog::NoteTtlsInherited(cluster.catalog().consensus(), draft); }));
+  }
+  co_return co_await admitter.Admit(draft);
 }
 
 // One run of CreateDatabases.
@@ -169,7 +178,7 @@ class Creation {
     NEAP_CO_LET(Password password, NextPassword());
     draft.id = DbId{cluster_.runtime().random().Next()};
     draft.passwords = {password.hash};
-    NEAP_CO_LET(Database record, co_await admitter_.Admit(draft));
+    NEAP_CO_LET(Database record, co_await Admit(cluster_, admitter_, draft));
     if (record.id != draft.id) {
       if (!request_.if_not_exists) co_return Taken(name);
       created_.push_back({.record = std::move(record), .existed = true});
@@ -262,7 +271,7 @@ Task<Result<Created>> BeginCopy(Cluster& cluster, Database draft, std::uint64_t 
   }
   if (draft.id == DbId{}) draft.id = DbId{cluster.runtime().random().Next()};
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.NoteSource(draft.id, source); }));
-  NEAP_CO_LET(Database record, co_await admitter.Admit(draft));
+  NEAP_CO_LET(Database record, co_await Admit(cluster, admitter, draft));
   if (record.id != draft.id) co_return Taken(draft.name);
   co_return Created{std::move(record)};
 }
@@ -289,6 +298,7 @@ Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
   if (copy.existed) co_return {};
   // Somebody else may have finished it meanwhile.
   copy.existed = copy.record.passwords != passwords;
+  copy.overtaken = copy.existed && !copy.resumed;
   if (!rekeyed) co_return {};
   co_return co_await AwaitHeard(cluster, copy.record);
 }

@@ -30,6 +30,8 @@ struct Created {
   std::string generated_password;
   bool existed = false;
   bool resumed = false;  // An earlier run began it.
+  // It `existed` only in that another command gave it a password before this one had ended.
+  bool overtaken = false;
 };
 
 // Returns when they all serve. It adds each to `created` as soon as the catalog has it, so that

@@ -45,7 +45,7 @@ Task<Result<Outcome>> Create(admin::Cluster& cluster, const CreateOptions& optio
 
   Json json = Json::array();
   Table table({"NAME", "PRIMARY", "CLIENT ADDRESS", "PASSWORD"});
-  for (const auto& [record, generated, existed, resumed] : created) {
+  for (const auto& [record, generated, existed, resumed, overtaken] : created) {
     const NodeName& primary =
         record.config.primary.empty() ? record.wanted.front() : record.config.primary;
     const Address client = cluster.FindHost(primary).value_or(catalog::Node{}).client;

@@ -1,0 +1,16 @@
+// catalog/inherited_ttls.h: tells the TTLs that a copy has from its source from those it was given.
+//
+// Until a copy has its data, the first kind follow the source. A command of version 0.4 may give it
+// the second, and can't read a new field. So the note is a key of its own, which that never sees.
+#pragma once
+
+#include "catalog/records.h"
+#include "io/consensus.h"
+
+namespace neap::catalog {
+
+// Call it before the catalog has this record.
+Task<Result<>> NoteTtlsInherited(io::Consensus& consensus, const Database& copy);
+Task<Result<bool>> AreTtlsInherited(io::Consensus& consensus, const Database& copy);
+
+}  // namespace neap::catalog
