@@ -42,6 +42,11 @@ The first version followed `origin`, which is cleared once a copy is whole. A te
 | a restore at format 3, by any release, whose record was made after `upgrade --finish` had last looked | Hosts are prepared before that look, and from then on refuse the upload of a restore that has not asked. A repeat asks, and passes the answers on. Refusing all such restores at format 3 would not have stopped older programs |
 | a clone whose record was drafted before the answers, and made after that look | Its primary takes the source's answers along with its families |
 
-An upgrade that 0.4 has finished is not asked again, for the reason in the first row. The old expiries that it passed over stay the tenant's until they have run out.
+**Two guesses that were left.** Both took a family's expiries for the tenant's without asking, so a busy queue ran out once. Both are now questions.
+
+- A family that 0.4 passed over is asked about by `upgrade --finish`. Later expiries look the same by then, but that held for format 3's too, and the operator may know.
+- `family` for a whole database meant `tenant` for a family with no TTL beside one that has: see [21.60](21.60-one-answer-for-every-family.md). It now leaves that family unanswered.
+
+Either family may have had no TTL under 0.2, so only an answer that names it makes its expiries the family's. The cost is that a script may need more flags, once.
 
 **The test.** `OldExpiries`, and two tests in `tests/e2e/test_migration.py` on data from the real 0.2. The simulation missed it since its check of a queue began only at format 3.

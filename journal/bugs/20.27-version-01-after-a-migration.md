@@ -11,11 +11,14 @@
 | option | why not |
 | --- | --- |
 | store a record that it can't read under the id that its commands probe | Every later version would list that record |
-| make `cluster.json` unreadable to it | The migration reaches only one machine's copy |
+| only make `cluster.json` unreadable to it | The migration reaches only one machine's copy |
 
 **Cost.** One write for each node, once.
 
-**What remains.** Its nodes log that the catalog is from a later version, but don't exit, so its `neap up` fails only at its time limit.
-If the catalog was lost as well, it has no entries to change. Only the hosts' first start with this version then shuts 0.1 out, by [their logs](1.17-old-release-on-new-data.md).
+That left two things. Its nodes don't exit, so its `neap up` failed only after ten minutes. And a catalog that was lost has no entries to change.
 
-**Test.** `test_version_01_cannot_run_a_cluster_that_has_been_migrated`, with the real 0.1. The simulation runs no earlier release.
+- For a cluster from `neap up`, the migration also puts `"tls": null` or `"client_tls": null` in `cluster.json`. Every command of an earlier release then fails at once.
+- On other machines with a lost catalog, 0.1 can still start. Entries for the nodes of the cluster file would stop it, but would also make the catalog look new rather than lost.
+  So that is made harmless instead: a host that finds its folder at format 1 moves `neap/upgraded` up to the latest database there, and purges of those allow for unknown backups.
+
+**Tests.** `test_version_01_cannot_run_a_cluster_that_has_been_migrated` and `test_purges_allow_for_version_01_after_a_migration_without_a_catalog`, with the real 0.1. The simulation runs no earlier release.

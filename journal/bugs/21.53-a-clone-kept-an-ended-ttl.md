@@ -6,7 +6,7 @@
 
 **Cause.** The command read the settings at its start, and `MatchSource` took only new families and the password from the source.
 
-**Fix.** It takes the TTLs too, also for `db create --from`. So that this can't undo a TTL that was given to the copy itself, such a change waits until the copy has its data, as a change of password does. Remembering which TTLs the copy began with would have needed a new format.
+**Fix.** It takes the TTLs too, also for `db create --from`. So that this can't undo a TTL that was given to the copy itself, such a change waits until the copy has its data, as a change of password does. [21.92](21.92-a-new-host-undid-an-old-commands-ttl.md) has the rest.
 
 **Why it was missed.** The simulation does not compare a copy's settings with its source's.
 

@@ -6,10 +6,12 @@
 
 **Cause.** `MatchSource` takes the source's TTLs because commands wait for a copy's data before they change its own. Those of 0.4 don't.
 
-**Fix.** It takes them only from format 5.
+**Fix.** The command that makes a copy notes a hash of its TTLs in the catalog, under a key that 0.4 never reads. `MatchSource` follows the source only while the copy's TTLs are noted ones, and notes those that it gives.
 
-**Cost.** 21.53 remains until the upgrade is finished. By the code, a copy that still has no data when the upgrade finishes can still lose such a TTL.
+The first fix took them only from format 5. That left 21.53 until the finish, and this bug for a copy that waited through it. It assumed that remembering needs a field in the record.
+
+**Cost.** One small key for each clone or `--from`. A copy that 0.4's command begins behaves as in 0.4. A rebuild loses the notes, so a rebuilt catalog goes by the first fix's rule.
 
 **Why it was missed.** The simulation runs one version.
 
-**Tests.** `CrossingTest.NorOneFromAnEarlierReleaseWhichDoesNotWait`.
+**Tests.** `CrossingTest.NorOneFromAnEarlierReleaseWhichDoesNotWait` and `ACloneFollowsEachChangeOfItsSourcesTtlsBeforeTheUpgradeIsFinished`.

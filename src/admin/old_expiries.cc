@@ -81,21 +81,34 @@ Result<> AskAll(const AskAboutExpiries& ask, std::vector<ExpiryQuestion>& questi
   return CheckAnswered(questions);
 }
 
+// An answer that is in force has decided how later expiries were stored.
+Result<> CheckKept(const std::vector<ExpiryQuestion>& stored,
+                   const std::vector<ExpiryQuestion>& again) {
+  const auto kept = [](const ExpiryQuestion& before, const ExpiryQuestion& now) {
+    return Unanswered(before) || before.retention == now.retention;
+  };
+  const auto other = std::ranges::mismatch(stored, again, kept).in1;
+  if (other == stored.end()) return {};
+  return Fail(ErrorKind::kInvalid,
+              "an earlier run said that the old expiries of {}/{} are the {}'s, and that can no "
+              "longer be changed. Leave out --old-expiries",
+              other->database, other->family,
+              other->retention.old_expiries == ExpiryOwner::kFamily ? "family" : "tenant");
+}
+
 }  // namespace
 
-// In a family that never had a TTL, `family` would have writes clear the tenant's expiries.
+// In a family that had no TTL under 0.2, `family` would have writes clear the tenant's expiries.
 void ExpiryQuestion::AnswerWithOthers(ExpiryOwner owner) {
-  if (!bystander || owner != ExpiryOwner::kFamily) {
-    retention.old_expiries = owner;
-  } else if (Unanswered(*this)) {
-    retention.old_expiries = ExpiryOwner::kTenant;
-  }
+  if (!bystander || owner != ExpiryOwner::kFamily) retention.old_expiries = owner;
 }
 
 Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
   std::vector<std::string> names;
+  bool any_bystander = false;
   for (const ExpiryQuestion& question : questions) {
     if (!Unanswered(question)) continue;
+    any_bystander |= question.bystander;
     names.push_back(fmt::format("{}/{}{}", question.database, question.family,
                                 question.retention.has_ttl() ? "" : " (none now)"));
   }
@@ -110,8 +123,11 @@ Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
       "these families may have had a TTL, and expiries from version 0.2, which "
       "did not store whose they are: {}. A write renews an expiry that is the family's, and not "
       "one that the tenant gave. Say which they are with --old-expiries family or "
-      "--old-expiries tenant, or for one family with --old-expiries {}=family",
-      fmt::join(names, ", "), example);
+      "--old-expiries tenant, or for one family with --old-expiries {}=family{}",
+      fmt::join(names, ", "), example,
+      any_bystander ? ". Some may have had no TTL under 0.2, and then the answer is tenant. So for "
+                      "those, `family` counts only if it names the family"
+                    : "");
 }
 
 Task<Result<std::vector<ExpiryAnswers>>> AskAboutDatabases(Cluster& cluster, Format format,
@@ -121,16 +137,27 @@ Task<Result<std::vector<ExpiryAnswers>>> AskAboutDatabases(Cluster& cluster, For
   std::map<std::string, ExpiryAnswers> by_name;
   for (const auto& [id, record] : provenance.records) {
     if (record.dropped || QuestionsAbout(record).empty()) continue;
-    if (format < Format::kV3 || provenance.MayBeOld(record)) by_name[record.name].id = id;
+    const bool answered = !std::ranges::all_of(QuestionsAbout(record), Unanswered);
+    if (format < Format::kV3 || answered || provenance.MayBeOld(record))
+      by_name[record.name].id = id;
   }
   std::vector<ExpiryQuestion> questions;
   for (const auto& [name, answers] : by_name) {
     std::ranges::move(QuestionsAbout(provenance.records.at(answers.id)),
                       std::back_inserter(questions));
   }
+  // Version 0.4 asked about each family that had a TTL then. The rest may have got their first
+  // since.
+  const bool in_force = format >= Format::kV4;
+  for (ExpiryQuestion& question : questions) question.bystander |= in_force && Unanswered(question);
+  const std::vector<ExpiryQuestion> stored = questions;
   NEAP_CO_TRY(AskAll(ask, questions));
-  for (const ExpiryQuestion& question : questions)
-    by_name.at(question.database).families.push_back(question);
+  if (in_force) NEAP_CO_TRY(CheckKept(stored, questions));
+  for (std::size_t i = 0; i < questions.size(); ++i) {
+    if (!in_force || Unanswered(stored[i]))
+      by_name.at(questions[i].database).families.push_back(questions[i]);
+  }
+  std::erase_if(by_name, [](const auto& answers) { return answers.second.families.empty(); });
   std::vector<ExpiryAnswers> all;
   all.reserve(by_name.size());
   for (auto& [name, answers] : by_name) all.push_back(std::move(answers));
@@ -199,15 +226,7 @@ Task<Result<>> CheckSameAnswers(Cluster& cluster, AskAboutExpiries ask) {
   }
   std::vector<ExpiryQuestion> again = stored;
   NEAP_CO_TRY(AskAll(ask, again));
-  const auto other = std::ranges::mismatch(stored, again, {}, &ExpiryQuestion::retention,
-                                           &ExpiryQuestion::retention)
-                         .in1;
-  if (other == stored.end()) co_return {};
-  co_return Fail(ErrorKind::kInvalid,
-                 "an earlier run said that the old expiries of {}/{} are the {}'s, and that can no "
-                 "longer be changed. Leave out --old-expiries",
-                 other->database, other->family,
-                 other->retention.old_expiries == ExpiryOwner::kFamily ? "family" : "tenant");
+  co_return CheckKept(stored, again);
 }
 
 }  // namespace neap::admin

@@ -15,13 +15,13 @@ namespace neap::admin {
 
 // A family that may have had a TTL, and such expiries.
 struct ExpiryQuestion {
-  // For an answer that is given for many families at once.
+  // For an answer that is given for many families at once. kFamily leaves a bystander as it is.
   void AnswerWithOthers(table::ExpiryOwner owner);
 
   std::string database;
   std::string family;
   engine::Retention retention;  // The answer goes in `old_expiries`. An earlier run's may be there.
-  // It has no TTL, and another family's explains why it seems to have had one.
+  // Another family's TTL, or a later one, explains why it seems to have had one under 0.2.
   bool bystander = false;
 };
 

@@ -6,6 +6,7 @@
 #include "admin/verify.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "host/files_folder.h"
 #include "purge/former_folders.h"
 
 namespace neap::admin {
@@ -37,7 +38,7 @@ Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
 
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
   NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
-  NEAP_CO_LET(const Verification verification, co_await VerifyDatabase(cluster, name));
+  const Verification verification = co_await VerifyMembers(cluster, record);
   const std::vector<NodeName> members = Members(record);
   std::map<FileId, std::size_t> damaged_copies;
   for (const NodeName& host : members) {
@@ -50,6 +51,12 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
     if (copies == members.size()) lost.push_back(file);
   }
   if (lost.empty()) co_return lost;
+  for (const auto& [host, verified] : verification.replicas) {
+    for (const std::string& problem : verified.problems) {
+      if (problem.starts_with(host::kNotItsFiles))
+        co_return Fail(ErrorKind::kUnavailable, "{}: {}", host, problem);
+    }
+  }
   // A former member may have the files too.
   const DatabaseView view = co_await View(cluster, record);
   for (const catalog::Holder& holder : record.holders) {

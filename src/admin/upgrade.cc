@@ -115,18 +115,16 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
                    "the upgrade can't be finished: {}. Start each on version {}, or remove it",
                    DescribeStragglers(upgrade), Version());
   }
-  if (upgrade.format < Format::kV4) {
-    NEAP_CO_TRY(CheckNoStrays(survey));
-    NEAP_CO_LET(auto answers, co_await AskAboutDatabases(cluster, Format::kV3, std::move(ask)));
+  if (!upgrade.finished()) {
+    if (upgrade.format < Format::kV4) NEAP_CO_TRY(CheckNoStrays(survey));
+    NEAP_CO_LET(auto answers, co_await AskAboutDatabases(cluster, upgrade.format, std::move(ask)));
     // From here on no host can go back, so the records may have fields of the new format.
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
     NEAP_CO_TRY(co_await PutInForce(cluster, std::move(answers)));
     // One may have been cloned or restored meanwhile.
-    NEAP_CO_TRY(co_await AskAboutDatabases(cluster, Format::kV3, CheckAnswered));
+    NEAP_CO_TRY(co_await AskAboutDatabases(cluster, upgrade.format, CheckAnswered));
   } else {
     NEAP_CO_TRY(co_await CheckSameAnswers(cluster, std::move(ask)));
-    if (!upgrade.finished())
-      NEAP_CO_TRY(co_await cluster.Persevere([&] { return PrepareHosts(cluster); }));
   }
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));

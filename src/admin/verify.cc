@@ -30,34 +30,64 @@ Task<> ShowProgress(Cluster& cluster, NodeName host) {
   }
 }
 
-}  // namespace
+using Readings = std::map<NodeName, Result<host::Verified>>;
 
-Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(std::move(name)));
-  const std::vector<NodeName> members = Members(record);
+Task<Readings> Read(Cluster& cluster, DbId id, std::vector<NodeName> hosts) {
   std::vector<Task<Result<host::Verified>>> calls;
-  calls.reserve(members.size());
-  for (const NodeName& host : members) {
-    calls.push_back(
-        WhileAlive(cluster, host, cluster.Call(host, host::Verify{record.id}, kLongCall)));
-  }
+  calls.reserve(hosts.size());
+  for (const NodeName& host : hosts)
+    calls.push_back(WhileAlive(cluster, host, cluster.Call(host, host::Verify{id}, kLongCall)));
   Scope progress;
-  for (const NodeName& host : members) progress.Spawn(ShowProgress(cluster, host));
+  for (const NodeName& host : hosts) progress.Spawn(ShowProgress(cluster, host));
   auto replies = co_await WhenAll(std::move(calls));
+  Readings readings;
+  for (std::size_t i = 0; i < hosts.size(); ++i) readings.emplace(hosts[i], std::move(replies[i]));
+  co_return readings;
+}
 
+Verification Judge(const Readings& readings) {
   Verification verification;
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    if (!replies[i]) {
-      verification.problems.push_back(replies[i].error().message);
+  for (const auto& [host, reading] : readings) {
+    if (!reading) {
+      verification.problems.push_back(reading.error().message);
       continue;
     }
-    for (const std::string& problem : replies[i]->problems) {
-      verification.problems.push_back(fmt::format("{}: {}", members[i], problem));
-    }
-    verification.replicas[members[i]] = std::move(*replies[i]);
+    for (const std::string& problem : reading->problems)
+      verification.problems.push_back(fmt::format("{}: {}", host, problem));
+    verification.replicas[host] = *reading;
   }
   Compare(verification);
-  co_return verification;
+  return verification;
+}
+
+bool IsSurplus(const catalog::Database& record, const NodeName& host) {
+  const std::vector<NodeName>& in_sync = record.config.in_sync;
+  return in_sync.size() >= record.wanted.size() && std::ranges::count(in_sync, host) == 0;
+}
+
+}  // namespace
+
+Task<Verification> VerifyMembers(Cluster& cluster, catalog::Database record) {
+  co_return Judge(co_await Read(cluster, record.id, Members(record)));
+}
+
+// One that joins during the reading is read next.
+Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
+  NEAP_CO_LET(catalog::Database record, co_await cluster.Find(std::move(name)));
+  for (Readings readings;;) {
+    std::erase_if(readings, [&](const auto& reading) { return IsSurplus(record, reading.first); });
+    std::vector<NodeName> unread = Members(record);
+    std::erase_if(unread, [&](const NodeName& host) {
+      return readings.contains(host) || IsSurplus(record, host);
+    });
+    if (unread.empty()) co_return Judge(readings);
+    readings.merge(co_await Read(cluster, record.id, std::move(unread)));
+    // Without the catalog, all that was read counts.
+    Result<catalog::Database> now =
+        co_await io::WithTimeout(cluster.runtime(), kQuickCall, cluster.catalog().Get(record.id));
+    if (now) record = *std::move(now);
+    NEAP_CO_TRY(StillThere(record));
+  }
 }
 
 }  // namespace neap::admin

@@ -17,6 +17,10 @@ struct Verification {
   std::vector<std::string> problems;
 };
 
+// Leaves out the replicas that a move is still filling, or has removed meanwhile, if the database
+// has all of its copies without them.
 Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name);
+// Reads every member's.
+Task<Verification> VerifyMembers(Cluster& cluster, catalog::Database record);
 
 }  // namespace neap::admin

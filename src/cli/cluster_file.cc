@@ -1,17 +1,28 @@
 #include "cli/cluster_file.h"
 
+#include <array>
+
 #include "cli/output.h"
 #include "os/files.h"
 
 namespace neap::cli {
 namespace {
 
+constexpr std::array kTlsChoices = {std::pair("tls", &os::Access::tls),
+                                    std::pair("client_tls", &os::Access::client_tls)};
+
 ClusterFile FromJson(const Json& json, const std::filesystem::path& folder) {
   ClusterFile cluster;
   json.at("etcd").get_to(cluster.access.etcd);
   cluster.access.credentials = folder / json.at("credentials").get<std::string>();
-  if (json.contains("tls")) cluster.access.tls = json["tls"].get<bool>();
-  if (json.contains("client_tls")) cluster.access.client_tls = json["client_tls"].get<bool>();
+  for (const auto& [key, choice] : kTlsChoices) {
+    if (!json.contains(key)) continue;
+    if (json[key].is_null()) {
+      cluster.bars_earlier_releases = true;
+    } else {
+      cluster.access.*choice = json[key].get<bool>();
+    }
+  }
   cluster.first_format = json.value("first_format", Format::kV1);
   for (const Json& node : json.value("nodes", Json::array())) {
     cluster.nodes.push_back({.name = node.at("name"),
@@ -54,8 +65,13 @@ Result<> WriteClusterFile(const std::filesystem::path& path, const ClusterFile& 
                {"credentials", cluster.access.credentials.native()}};
   for (const ClusterFile::Node& node : cluster.nodes) json["nodes"].push_back(ToJson(node));
   if (cluster.first_format > Format::kV1) json["first_format"] = cluster.first_format;
-  if (cluster.access.tls) json["tls"] = *cluster.access.tls;
-  if (cluster.access.client_tls) json["client_tls"] = *cluster.access.client_tls;
+  for (const auto& [key, choice] : kTlsChoices) {
+    if (const std::optional<bool>& chosen = cluster.access.*choice) {
+      json[key] = *chosen;
+    } else if (cluster.bars_earlier_releases) {
+      json[key] = nullptr;
+    }
+  }
   try {
     return os::WritePrivateFile(path, json.dump(2) + "\n");
   } catch (const Json::type_error&) {

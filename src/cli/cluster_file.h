@@ -28,6 +28,9 @@ struct ClusterFile {
 
   os::Access access;
   Format first_format = kNewestFormat;  // The cluster's, when it was set up or migrated.
+  // Version 0.1 reads no format. But no release up to 0.4 reads a file with a null for a choice of
+  // TLS that was not made, which is how this is stored.
+  bool bars_earlier_releases = false;
   // As of set-up. The catalog knows better, but this list still works while etcd is down.
   std::vector<Node> nodes;
 };

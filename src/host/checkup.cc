@@ -7,6 +7,7 @@
 
 #include "base/rare.h"
 #include "files/common.h"
+#include "host/files_folder.h"
 #include "log/log_format.h"
 #include "replication/timing.h"
 
@@ -25,7 +26,6 @@ constexpr int kProbesAtOnce = 8;
 // One that was given up costs a restart of the whole host to take back.
 constexpr int kProbesToReturn = 5;
 
-constexpr const char* kFilesFolder = "files";
 // A whole page, which can then bypass the page cache, so that reading it back reaches the device.
 constexpr std::size_t kProbeBytes = 4 * kKiB;
 

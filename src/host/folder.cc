@@ -105,7 +105,7 @@ Task<Result<>> Folder::Admit(Format found) {
   if (found >= kOldestLiveFormat) co_return {};
   NEAP_CO_LET(const Format format,
               co_await Insist([&] { return AdmitOldFolder(catalog_.consensus(), found); }));
-  old_ = true;
+  old_ = found;
   Raise(format);
   co_return {};
 }
@@ -148,6 +148,12 @@ Task<Result<>> Folder::Adopt(std::vector<Database> records) {
   if (!proven_) {
     Rare<"host: a folder without a label was adopted">();
     NEAP_CO_TRY(co_await Insist([&] { return AskWhoseTheyAre(records); }));
+  }
+  // Version 0.1 notes no backups, and may have run since a migration that found no catalog to bar
+  // it from.
+  if (old_ == Format::kV1 && !records.empty()) {
+    const Instant latest = std::ranges::max(records, {}, &Database::created).created;
+    NEAP_CO_TRY(co_await Insist([&] { return catalog_.MarkUpgraded(latest); }));
   }
   if (!id_) id_ = FolderId{runtime_.random().Next()};
   accepted_.Set(true);

@@ -88,8 +88,8 @@ class Folder {
 
   Promise<bool> held_up_;
   Promise<bool> accepted_;
-  bool old_ = false;     // It was found at a format that no longer runs.
-  bool proven_ = false;  // To be of this cluster.
+  std::optional<Format> old_;  // The format that it was found at, if that no longer runs.
+  bool proven_ = false;        // To be of this cluster.
   Format format_ = Format::kV1;
   std::optional<FolderId> id_;
   std::vector<FolderId> all_;

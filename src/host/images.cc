@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "catalog/inherited_ttls.h"
 #include "host/sealing.h"
 #include "schedule/identity.h"
 
@@ -43,7 +44,15 @@ void TakeOldExpiries(engine::Settings& copy, const engine::Settings& source) {
   }
 }
 
-// Nobody can have given the copy other TTLs yet: see ChangeFamilies in admin/settings.cc.
+// A rebuild loses the notes. But only the commands of an earlier format give a copy TTLs of its own
+// before it has its data: see ChangeFamilies in admin/settings.cc.
+Task<Result<bool>> FollowsTtls(catalog::Catalog& catalog, const catalog::Database& copy,
+                               Format format) {
+  NEAP_CO_LET(const bool inherited, co_await AreTtlsInherited(catalog.consensus(), copy));
+  if (inherited || format < Format::kV5) co_return inherited;
+  co_return co_await catalog.WasRebuilt();
+}
+
 void TakeTtls(engine::Settings& copy, const engine::Settings& source) {
   for (std::size_t i = 0; i < source.families.size(); ++i) {
     engine::Retention wanted = source.RetentionOf(source.families[i]);
@@ -149,8 +158,10 @@ Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, Db
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
   TakeOldExpiries(next.settings, original.settings);
-  // Until then a command of an earlier release, which does not wait, may have given it some.
-  if (format >= Format::kV5) TakeTtls(next.settings, original.settings);
+  NEAP_CO_LET(const bool follows, co_await FollowsTtls(catalog, copy, format));
+  if (follows) TakeTtls(next.settings, original.settings);
+  if (follows && next.settings != copy.settings)
+    NEAP_CO_TRY(co_await NoteTtlsInherited(catalog.consensus(), next));
   NEAP_CO_LET(const bool clone, co_await IsClone(catalog, copy, original));
   if (clone && !original.dropped) next.passwords = original.passwords;
   if (next.settings == copy.settings && next.passwords == copy.passwords) co_return {};

@@ -36,8 +36,8 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
 
 // A manifest knows families by number. So a copy that has no data yet needs those of its source
 // first, as they are once the source has been exported. It needs their TTLs of that moment
-// too, from format 5, and a clone its passwords. If the copy lacks any of these, this gives it them
-// and fails.
+// too, unless it was given others, and a clone its passwords. If the copy lacks any of these, this
+// gives it them and fails.
 Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source,
                            Format format);
 

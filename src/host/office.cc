@@ -7,6 +7,7 @@
 #include "collections/mending.h"
 #include "collections/salvaging.h"
 #include "host/figures.h"
+#include "host/files_folder.h"
 #include "host/image_clock.h"
 #include "host/images.h"
 #include "host/reach.h"
@@ -210,8 +211,19 @@ Task<Result<Verified>> Office::Answer(Verify request) {
                                  {.within = within, .db = request.id});
   }
   const Result<> segments = co_await replica->context().log.VerifySegments();
+  const replication::Context& folder = replica->context();
   Verified verified = co_await VerifyFiles(std::move(replica), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
+  if (!verified.damaged_files.empty()) {
+    io::Disk& disk = folder.files.errands().disk();
+    std::ignore = co_await disk.CheckInPlace();  // It brings the note up to date.
+    if (co_await disk.Open(kFilesReplaced)) {
+      verified.problems.push_back(
+          fmt::format("{}. That one may have a sound copy. Stop the host and put it back or, if it "
+                      "is gone, delete {}/{}",
+                      kNotItsFiles, folder.path, kFilesReplaced));
+    }
+  }
   co_return verified;
 }
 

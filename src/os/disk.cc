@@ -242,7 +242,8 @@ Result<std::optional<Locked>> Relocate(const Custody& custody) {
 
 class Disk final : public io::Disk {
  public:
-  Disk(Runtime& runtime, Locked locked) : threads_(runtime), locked_(std::move(locked)) {}
+  Disk(Runtime& runtime, Locked locked, std::optional<Subfolder> watched)
+      : threads_(runtime), locked_(std::move(locked)), watched_(std::move(watched)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
     return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
@@ -309,7 +310,11 @@ class Disk final : public io::Disk {
 
   Task<Result<>> CheckInPlace() override {
     const Root root = locked_.root;
-    auto remade = co_await threads_.read.Await([root] { return Relocate(*root); });
+    auto remade = co_await threads_.read.Await([root, watched = watched_] {
+      if (watched && root->CheckUnmixed())
+        std::ignore = NoteWhetherReplaced(root->folder(), *watched);
+      return Relocate(*root);
+    });
     if (root != locked_.root) co_return {};  // Another call has made it anew meanwhile.
     if (!remade) co_return Failure(remade.error());
     if (*remade) locked_ = std::move(**remade);
@@ -327,14 +332,16 @@ class Disk final : public io::Disk {
 
   const Threads threads_;
   Locked locked_;
+  const std::optional<Subfolder> watched_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder,
-                                           const Signing& signing) {
+                                           const Signing& signing,
+                                           std::optional<Subfolder> watched) {
   NEAP_LET(Locked locked, Lock(folder, signing));
-  return std::make_unique<Disk>(runtime, std::move(locked));
+  return std::make_unique<Disk>(runtime, std::move(locked), std::move(watched));
 }
 
 }  // namespace neap::os

@@ -1,6 +1,8 @@
 // A command that is held up, while another changes what it had read.
 #include "admin/sight.h"
+#include "admin/verify.h"
 #include "catalog/layout.h"
+#include "catalog/password.h"
 #include "host/images.h"
 #include "tests/admin/lost_catalog.h"
 
@@ -33,8 +35,13 @@ class CrossingTest : public LostCatalogTest {
       rig.machine(host).disk().conditions().write_error_chance = chance;
     }
   }
+  Task<Result<>> Clone() {
+    NEAP_CO_LET(Created copy, co_await CloneDatabase(rig.admin(), "acme", "copy"));
+    created.push_back(std::move(copy));
+    co_return {};
+  }
   void HoldUpAClone() {
-    Begin(CloneDatabase(rig.admin(), "acme", "copy"));
+    Begin(Clone());
     const std::string key = catalog::layout::NameKey("copy");
     ASSERT_TRUE(world.RunUntil([&] { return world.consensus().Get(key).has_value(); }));
     FailNewFiles(1);
@@ -79,8 +86,66 @@ TEST_F(CrossingTest, NorOneFromAnEarlierReleaseWhichDoesNotWait) {
     record.settings.retention = {{.max_ttl = 1h}};
     return Result<>();
   }));
-  EXPECT_EQ(Refusal(host::MatchSource(catalog, copy, Rig::kDb, Format::kV4)), "");
+  for (const Format format : {Format::kV4, Format::kV5})
+    EXPECT_EQ(Refusal(host::MatchSource(catalog, copy, Rig::kDb, format)), "");
   EXPECT_EQ(rig.Must(catalog.Get(id)).settings.retention, copy.settings.retention);
+}
+
+// Bug 21.53.
+TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtlsBeforeTheUpgradeIsFinished) {
+  HoldUpAClone();
+  Kill({0, 1, 2, 3, 4});
+  catalog::Catalog& catalog = rig.admin().catalog();
+  for (const Duration ttl : {1h, 2h, 0h}) {
+    rig.Must(catalog.Update(Rig::kDb, [ttl](catalog::Database& record) {
+      record.settings.retention = {{.max_ttl = ttl}};
+      return Result<>();
+    }));
+    const catalog::Database copy = rig.Must(catalog.Find("copy"));
+    EXPECT_THAT(Refusal(host::MatchSource(catalog, copy, Rig::kDb, Format::kV4)),
+                HasSubstr("has changed"));
+    EXPECT_EQ(rig.Must(catalog.Get(copy.id)).settings.RetentionOf("default").max_ttl, ttl);
+  }
+}
+
+// Bug 22.111.
+TEST_F(CrossingTest, ACloneThatIsGivenAPasswordIsNotTakenForAnEarlierOne) {
+  HoldUpAClone();
+  world.RunFor(1s);
+  rig.desk().runtime().Pause();
+  FailNewFiles(0);
+  sim::Machine& other = world.AddMachine("other desk");
+  auto& cluster = other.Start<admin::Cluster>(other.runtime(), other.network(), other.consensus(),
+                                              admin::Cluster::Options{});
+  rig.Must(cluster.Connect());
+  const Password password = MakePassword({}, world.random()).value();
+  rig.Must(ChangeDatabase(cluster, "copy", {.password = password.hash}));
+  rig.desk().runtime().Resume();
+  ASSERT_EQ(Finish(), "");
+  EXPECT_TRUE(created.at(0).overtaken);
+  EXPECT_EQ(catalog::LatestPassword(created.at(0).record.passwords), password.hash);
+}
+
+// Bug 22.112.
+TEST_F(CrossingTest, AReplicaThatIsStillBeingMovedInIsNoProblem) {
+  rig.Must(rig.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
+  rig.machine(3).disk().conditions().failing_paths = "files/";
+  rig.machine(3).disk().conditions().write_error_chance = 1;
+  rig.Change([](catalog::Database& record) { record.wanted = {"host-0", "host-1", "host-3"}; });
+  world.RunFor(1s);
+  EXPECT_THAT(rig.Must(VerifyDatabase(rig.admin(), "acme")).problems, testing::IsEmpty());
+  Kill({2});
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+  EXPECT_THAT(rig.Must(VerifyDatabase(rig.admin(), "acme")).problems,
+              Contains(HasSubstr("host-3")));
+}
+
+TEST_F(CrossingTest, ADropDuringAVerifyIsNotCalledDamage) {
+  Kill({2});
+  Begin(VerifyDatabase(rig.admin(), "acme"));
+  world.RunFor(100ms);
+  rig.Change([](catalog::Database& record) { record.dropped = true; });
+  EXPECT_THAT(Finish(), HasSubstr("dropped"));
 }
 
 // Bug 21.91.

@@ -2,7 +2,6 @@
 #include "admin/old_expiries.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/backup_folder.h"
 #include "admin/settings.h"
@@ -21,6 +20,15 @@ AskAboutExpiries Say(ExpiryOwner owner) {
   return [owner](std::vector<ExpiryQuestion>& questions) {
     for (ExpiryQuestion& question : questions) question.AnswerWithOthers(owner);
     return Result<>();
+  };
+}
+
+// The first family is answered for by name.
+AskAboutExpiries SayAndName(ExpiryOwner owner, ExpiryOwner of_first) {
+  return [=](std::vector<ExpiryQuestion>& questions) {
+    Result<> said = Say(owner)(questions);
+    questions.front().retention.old_expiries = of_first;
+    return said;
   };
 }
 
@@ -295,20 +303,25 @@ TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithThe
                           {.add_families = {"queues"}, .family = "queues", .default_ttl = 1h}));
   EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
               HasSubstr("acme/default (none now), acme/queues."));
-  Finish(Say(ExpiryOwner::kFamily));
+  // Nor does it take them for the tenant's, which would wipe a queue there.
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
+              HasSubstr("acme/default (none now)."));
+  Finish(SayAndName(ExpiryOwner::kFamily, ExpiryOwner::kTenant));
   EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
   EXPECT_NE(Do({"TTL", "jobs"}), "-1");
   Finish(Say(ExpiryOwner::kFamily));
 }
 
-// Expected to fail: what is left of bug 2.4. Version 0.4 raised the format, and did not ask.
+// Bug 2.4. Version 0.4 raised the format, and did not ask.
 TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
   MarkUpgraded();
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
   rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
-  const bool renewed = APushRenews("jobs");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(renewed) << "bug 2.4", "bug 2.4");
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
+              HasSubstr("acme/default"));
+  Finish(SayAndName(ExpiryOwner::kTenant, ExpiryOwner::kFamily));
+  EXPECT_TRUE(APushRenews("jobs"));
 }
 
 TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {

@@ -237,7 +237,12 @@ def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
     """Bug 20.27. It reads no format, and would make backups that purges know nothing of."""
     old.kill("host")
     old.kill("worker")
+    on_another_machine = old.file.read_text()
     old.run("upgrade", "--offline")
+    with running(version):
+        assert "is not a cluster file" in refusal("up", "--dir", old.dir, "--detach")
+    migrated = old.file.read_text()
+    old.file.write_text(on_another_machine)
     with contextlib.ExitStack() as nodes:
         for host in old.names("host"):
             config = old.dir / "config" / f"{host}.toml"
@@ -247,8 +252,29 @@ def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
             assert any("serving" in line for line in node.stderr)
         with running(version):
             assert old.run("db", "create", "later", check=False).returncode == 1
+    old.file.write_text(migrated)
     old.up()
     assert old.create("later").incr("count") == 1
+
+
+@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+def test_purges_allow_for_version_01_after_a_migration_without_a_catalog(old, version):
+    """Bug 20.27. Then only the cluster file keeps it out, and each machine has its own."""
+    with running(version):
+        old.down()
+    shutil.rmtree(old.node("etcd-0")["dir"])
+    on_another_machine = old.file.read_text()
+    neap("upgrade", "--offline", "--dir", old.dir)
+    with running(version):
+        assert "is not a cluster file" in refusal("up", "--dir", old.dir, "--detach")
+        old.file.write_text(on_another_machine)
+        old.up()
+        old.run("catalog", "rebuild")
+        old.create("later")
+        old.down()
+    neap("upgrade", "--offline", "--dir", old.dir)
+    old.up()
+    assert "every copy" not in old.run("db", "purge", "later", "--wait").stdout
 
 
 def begin_queues(cluster):

@@ -215,6 +215,34 @@ def test_no_loss_is_accepted_while_the_replicas_in_sync_may_still_run(cluster):
     assert "--all-stopped" not in cluster.run(*accept, "--timeout", "1s", check=False).stderr
 
 
+def test_a_salvage_waits_for_a_folder_of_files_that_was_replaced(cluster, tmp_path):
+    """Bug 22.110. It has the only sound copy."""
+    data = fill(cluster.create("acme"), 500)
+    cluster.run("db", "purge", "acme", "--wait")
+    *others, folder = (Path(node["dir"]) for node in cluster.nodes("host"))
+    cluster.kill("host")
+    for other in others:
+        with max((other / "files").iterdir(), key=lambda run: run.stat().st_size).open("r+b") as f:
+            f.write(b"\xa5" * 64)
+    (folder / "files").rename(aside := folder.with_name("aside"))
+    cluster.up()
+
+    def salvage():
+        return cluster.run("db", "salvage", "acme", check=False).stderr
+    wait_until(lambda: "did not answer" not in salvage())
+    assert f"delete {folder}/files-was-replaced" in salvage()
+    (folder / "files-was-replaced").rename(tmp_path / "note")
+    assert "Add --yes" in salvage()
+
+    cluster.kill("host-2")
+    shutil.move(tmp_path / "note", folder / "files-was-replaced")
+    shutil.rmtree(folder / "files")
+    aside.rename(folder / "files")
+    cluster.up()
+    wait_until(lambda: cluster.run("db", "verify", "acme", check=False).returncode == 0)
+    assert holds(cluster.redis("acme"), data) and not (folder / "files-was-replaced").exists()
+
+
 def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):
     client = cluster.create("acme")
     data = fill(client, 100)

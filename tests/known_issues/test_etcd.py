@@ -237,18 +237,3 @@ def test_a_new_certificate_is_never_taken_up_after_one_failed_read():
         assert within(
             20, lambda: shown() != before
         ), "20 s after one failed read, tenants are still shown the old certificate"
-
-
-@open_bug("20.27")
-def test_version_01_still_runs_a_cluster_that_was_migrated_without_its_catalog():
-    """`upgrade --offline` says that no earlier release can then run the cluster. It shuts 0.1 out
-    through the nodes' entries in the catalog, and a lost catalog has none."""
-    use("0.1")
-    with Rig(workers=1, interval="7d") as c:
-        c.create("acme")
-        neap("down", "--dir", c.dir)
-        shutil.rmtree(c.folder("etcd-0"))
-        use("new")
-        neap("upgrade", "--offline", "--dir", c.dir)
-        use("0.1")
-        assert c.up(check=False).returncode, "version 0.1 runs it"

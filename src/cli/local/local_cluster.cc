@@ -382,6 +382,7 @@ Result<> MigrateLocalCluster(
   }
   NEAP_LET(const Format format, migrate(stopped));
   if (!FindOldFormat(cluster) && format >= cluster.first_format) return {};
+  if (FindOldFormat(cluster) == Format::kV1) cluster.bars_earlier_releases = true;
   cluster.first_format = format;  // For FindOldFormat, and for nodes that are added.
   return WriteClusterFile(ClusterFilePath(options.dir), cluster);
 }

@@ -19,11 +19,10 @@ Result<> ConfirmStopped(const std::vector<catalog::Node>& silent, bool all_stopp
   if (silent.empty() || all_stopped) return {};
   const std::string names = admin::NameSome(silent);
   if (isatty(STDIN_FILENO) == 0) {
-    return Fail(
-        ErrorKind::kInvalid,
-        "these nodes do not answer, but may be paused, cut off or starting: {}. {}. Make sure "
-        "that each has stopped, and say so with --all-stopped",
-        names, stake);
+    return Fail(ErrorKind::kInvalid,
+                "these nodes do not answer, but may be paused, cut off or starting: {}. Make sure "
+                "that each has stopped, and say so with --all-stopped. {}",
+                names, stake);
   }
   return Confirm(fmt::format("take your word that these nodes have stopped, and are not just "
                              "paused, cut off or starting: {}.\n{}",

@@ -15,6 +15,8 @@
 namespace neap::cli {
 namespace {
 
+constexpr const char* kOvertaken = "Another command has given it a password since";
+
 struct CloneOptions : OperatingOptions {
   std::string source;
   std::string copy;
@@ -23,7 +25,7 @@ struct CloneOptions : OperatingOptions {
 // A copy from an earlier run is an error, or a script would take it for one of the present.
 Task<Result<Outcome>> Copied(admin::Cluster& cluster, admin::Created copy, std::string source,
                              std::string done) {
-  if (copy.existed) {
+  if (copy.existed && !copy.overtaken) {
     co_return Fail(ErrorKind::kInvalid,
                    "there is already a database named '{}': a whole copy of {}, begun at {}. For a "
                    "fresh one, drop it first",
@@ -34,9 +36,10 @@ Task<Result<Outcome>> Copied(admin::Cluster& cluster, admin::Created copy, std::
 
 Task<Result<Outcome>> Clone(admin::Cluster& cluster, const CloneOptions& options) {
   NEAP_CO_LET(auto copy, co_await admin::CloneDatabase(cluster, options.source, options.copy));
-  co_return co_await Copied(cluster, std::move(copy), options.source,
-                            fmt::format("Cloned {} as {}, with the same phases and password.",
-                                        options.source, options.copy));
+  std::string done =
+      fmt::format("Cloned {} as {}, with the same phases{}.", options.source, options.copy,
+                  copy.overtaken ? fmt::format(". {}", kOvertaken) : " and password");
+  co_return co_await Copied(cluster, std::move(copy), options.source, std::move(done));
 }
 
 struct FolderOptions : OperatingOptions {
@@ -77,6 +80,7 @@ Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& optio
 
 // A word for scripts, and a sentence.
 std::pair<std::string, std::string> DescribePassword(const admin::Restored& restored) {
+  if (restored.copy.overtaken) return {"other", fmt::format("{}.", kOvertaken)};
   switch (restored.password_from) {
     case admin::PasswordFrom::kOperator:
       return {"flag", "It has the password that you gave."};
@@ -103,7 +107,7 @@ Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& opti
               co_await admin::Restore(cluster, options.name, *folder, options.password,
                                       PlaceOf(options.folder), AnswerWith(options.old_expiries)));
   const auto [password_from, sentence] = DescribePassword(restored);
-  const std::string generated = restored.copy.generated_password;
+  const std::string generated = restored.copy.overtaken ? "" : restored.copy.generated_password;
   NEAP_CO_LET(Outcome outcome,
               co_await Copied(cluster, std::move(restored.copy), options.folder,
                               fmt::format("Restored {} from {}, as of {}. {}", options.name,

@@ -98,7 +98,7 @@ Result<> CheckStopped(std::vector<catalog::Node> silent,
     });
   });
   return ConfirmStopped(silent, all_stopped,
-                        "After this no earlier release can run the cluster again");
+                        "After this there is no way back to an earlier release");
 }
 
 Result<Format> Migrate(const UpgradeOptions& options,

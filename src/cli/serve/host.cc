@@ -1,5 +1,6 @@
 // cli/serve/host.cc: a host on a real disk.
 #include "host/host.h"
+#include "host/files_folder.h"
 
 #include <future>
 #include <thread>
@@ -114,7 +115,11 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
       return Fail(ErrorKind::kInvalid, "the data folder {} is named twice", path.native());
     }
     if (ready) answering.push_back(path);
-    auto disk = ready.and_then([&] { return os::OpenDisk(runtime, path, host::SignatureBytes); });
+    auto disk = ready.and_then([&] {
+      return os::OpenDisk(
+          runtime, path, host::SignatureBytes,
+          os::Subfolder{host::kFilesFolder, host::kFilesPlace, host::kFilesReplaced});
+    });
     const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
       disk = std::make_unique<host::AbsentDisk>(std::string(disk.error().message),
