@@ -13,6 +13,7 @@
 #include "base/units.h"
 #include "catalog/password.h"
 #include "clock/reading.h"
+#include "replication/messages.h"
 
 namespace neap::admin {
 namespace {
@@ -108,6 +109,10 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database
   NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
   NEAP_CO_LET(catalog::Database changed,
               co_await cluster.Persevere([&] { return TryToRecord(cluster, found, change, now); }));
+  // A password that has leaked must end even if the primary can't reach etcd. Any release learns
+  // the record that comes with a poll.
+  if (change.password)
+    std::ignore = co_await cluster.Call(changed.config.primary, replication::Poll{changed});
   NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
   if (!change.add_families.empty())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));

@@ -108,6 +108,15 @@ TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtlsBeforeTheUpgradeIsFi
   }
 }
 
+// Bug 22.115.
+TEST_F(CrossingTest, AnOldPasswordEndsThoughNoHostReachesEtcd) {
+  for (std::size_t host = 0; host < Rig::kHosts; ++host)
+    rig.machine(host).consensus().conditions().reachable = false;
+  const Password password = MakePassword({}, world.random()).value();
+  ASSERT_EQ(Refusal(ChangeDatabase(rig.admin(), "acme", {.password = password.hash})), "");
+  EXPECT_THAT(rig.replica(0).record().passwords, testing::ElementsAre(password.hash));
+}
+
 // Bug 22.111.
 TEST_F(CrossingTest, ACloneThatIsGivenAPasswordIsNotTakenForAnEarlierOne) {
   HoldUpAClone();
