@@ -77,10 +77,7 @@ Only the plain and the forwarded `SET` without a pipeline were slower in every r
 ## Leads
 
 - One run of the case of 20.17 hung, with two hosts gone and no error in their logs. The logs were not kept, and it has not come back.
-- `db salvage` gives up keys if only a host's `files` folder is swapped for an empty one.
-- `db set COPY --password` during a clone or restore makes that command fail, though the copy is whole.
 - A clone or backup stalls for about 30 s when its source's primary freezes.
-- `db verify` failed 6 times of 48 beside drains and drops.
 - `XREADGROUP` of 400,000 entries gets `TRYAGAIN` each time, like 11.104. BullMQ's `QueueEvents` stalls for 5 s in a failover.
 - At the quota, a script with a needless `ZADD` and `ZREM` passes for a worker, and can use up the workers' allowance.
-- From the code only: a rolled-back backup can win an election before it has its files; an etcd that takes over 1 s a call blocks every handover; after a salvage, `Orphans::FindHeads` can still chase new keys.
+- From the code only: an etcd that takes over 1 s a call blocks every handover.

@@ -1,11 +1,13 @@
 # 20.44: a host disowns the folder that it last ran on
 
-**Open.** No fix has been built. **Found by** the simulation, on seeds 27013112 and 27013422 of 41716b6.
+**Found by** the simulation, on seeds 27013112 and 27013422 of 41716b6.
 
 **How it showed.** One of a host's two folders had lost both labels, and the other gave errors. The host gave the first a new id, and was in sync there.
 At its next start the other's label did not list that id, so it gave the folder up, and a database stayed down.
 
 **Cause.** `Volumes::CallRoll` takes a label that it can't read for one that lists no folder.
+
+**Fix.** The second of these. The host then has no folder, and exits, as it would have done without that one had it read the other's label.
 
 | option | drawback |
 | --- | --- |
@@ -13,4 +15,6 @@ At its next start the other's label did not list that id, so it gave the folder 
 | The same, only if the catalog's `Folders` has several for this host | A lost catalog shows nothing |
 | At the next start, accept the folder if the catalog says that the host last ran on it | `Volumes::Open` must work without the catalog |
 
-**Test.** `test_a_host_disowns_the_folder_that_it_last_ran_on` in `tests/known_issues` is expected to fail.
+**Cost.** A host whose one disk is dead and whose other is blank needs `--give-up-folder`, or the dead one left out of `dir`.
+
+**Test.** `Folders.OneWithNoLabelIsNotTakenWhileTheOthersCannotBeRead`.

@@ -10,7 +10,7 @@
 
 The first fix took them only from format 5. That left 21.53 until the finish, and this bug for a copy that waited through it. It assumed that remembering needs a field in the record.
 
-**Cost.** One small key for each clone or `--from`. A copy that 0.4's command begins behaves as in 0.4. A rebuild loses the notes, so a rebuilt catalog goes by the first fix's rule.
+**Cost.** One small key for each clone or `--from`. A copy that 0.4's command begins behaves as in 0.4. A rebuild loses the notes, so a copy that waits through one goes by the first fix's rule.
 
 **Why it was missed.** The simulation runs one version.
 

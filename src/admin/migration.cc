@@ -25,7 +25,9 @@ class Probe final : public io::Stream::Receiver {
   Promise<bool> answered;
 };
 
-Task<bool> AnswersAt(Cluster& cluster, Address address) {
+enum class Response : std::uint8_t { kGreeting, kRefusal, kSilence };
+
+Task<Response> Knock(Cluster& cluster, Address address) {
   Probe probe;
   const std::unique_ptr<io::Stream> stream =
       cluster.network().Dial(address, io::Audience::kMembers);
@@ -34,7 +36,8 @@ Task<bool> AnswersAt(Cluster& cluster, Address address) {
     co_await io::Sleep(cluster.runtime(), kQuickCall);
     co_return false;
   };
-  co_return co_await WhenEither(probe.answered.Get(), silence());
+  if (co_await WhenEither(probe.answered.Get(), silence())) co_return Response::kGreeting;
+  co_return stream->refused() ? Response::kRefusal : Response::kSilence;
 }
 
 // Each at every address that it is known by: the catalog's, its latest start's, and the seeds'.
@@ -61,13 +64,18 @@ Task<Result<std::vector<Node>>> ListNodes(Cluster& cluster) {
   co_return all;
 }
 
-Task<Result<>> CheckSilent(Cluster& cluster, const std::vector<Node>& nodes) {
+// Returns the hosts that did not even refuse the call, and so may only be paused or cut off.
+Task<Result<std::set<NodeName>>> CheckSilent(Cluster& cluster, const std::vector<Node>& nodes) {
+  std::set<NodeName> doubtful;
   std::vector<Node> answering;
   (void)co_await ForEach(nodes.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    if (co_await AnswersAt(cluster, nodes[i].peer)) answering.push_back(nodes[i]);
+    const Response response = co_await Knock(cluster, nodes[i].peer);
+    if (response == Response::kGreeting) answering.push_back(nodes[i]);
+    if (response == Response::kSilence && nodes[i].role == catalog::Role::kHost)
+      doubtful.insert(nodes[i].name);
     co_return {};
   });
-  if (answering.empty()) co_return {};
+  if (answering.empty()) co_return doubtful;
   co_return Fail(ErrorKind::kInvalid,
                  "these nodes still answer: {}. Stop every host and worker, and run this again",
                  NameSome(answering));
@@ -130,8 +138,12 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
     NEAP_CO_LET(answers, co_await AskAboutDatabases(cluster, found.value_or(Format::kV1), ask));
   }
   // The operator may have thought for long.
-  NEAP_CO_TRY(co_await CheckSilent(cluster, nodes));
+  NEAP_CO_LET(const std::set<NodeName> doubtful, co_await CheckSilent(cluster, nodes));
 
+  for (const NodeName& host : doubtful) {
+    NEAP_CO_TRY(co_await cluster.Persevere(
+        [&] { return catalog::DismissVersion02(cluster.runtime(), catalog.consensus(), host); }));
+  }
   NEAP_CO_TRY(co_await StoreAnswers(cluster, std::move(answers)));
   if (found == Format::kV1) {
     NEAP_CO_TRY(co_await cluster.Persevere(

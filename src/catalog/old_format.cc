@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "catalog/layout.h"
 #include "catalog/records.h"
+#include "catalog/tenures.h"
 #include "catalog/wholeness.h"
 #include "io/patience.h"
 
@@ -98,6 +99,30 @@ Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus) {
                                node->version = 1;
                                co_return co_await catalog.PutBack(*std::move(node));
                              });
+}
+
+// It gives way to a later start, and looks for one when its address is listed differently. A zero
+// before the port does that, and still leads to the same place.
+Task<Result<>> DismissVersion02(io::Runtime& runtime, io::Consensus& consensus, NodeName host) {
+  Catalog catalog(runtime, consensus);
+  NEAP_CO_LET(const std::optional<Start> last, co_await catalog.LatestStart(host));
+  NEAP_CO_LET(const Tenures tenures, co_await ReadTenures(consensus, host, last));
+  if (!last || !tenures.back().seats.empty()) co_return {};
+  Start next = *last;
+  ++next.number;
+  NEAP_CO_TRY(co_await catalog.ReplaceStart(host, last, next));
+
+  const std::string key = layout::NodeKey(host);
+  NEAP_CO_LET(const auto value, co_await consensus.Get(key));
+  std::optional<Node> node = ListedIn({key, value});
+  if (!node) co_return {};
+  const std::size_t port = node->peer.rfind(':') + 1;
+  if (node->peer[port] == '0') co_return {};
+  node->peer.insert(port, "0");
+  io::Consensus::Item listed{key, value};
+  std::vector<io::Consensus::Item> writes{{key, layout::ToValue(node)}};
+  NEAP_CO_TRY(co_await consensus.Swap(std::move(listed), std::move(writes)));
+  co_return {};
 }
 
 }  // namespace neap::catalog

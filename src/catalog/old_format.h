@@ -1,13 +1,14 @@
 // catalog/old_format.h: keeps nodes and commands away from a cluster that is at a format before
 // kOldestLiveFormat, until `neap upgrade --offline` has migrated it. See admin/migration.h.
 //
-// None of these but the last changes anything.
+// None of these but the last two changes anything.
 #pragma once
 
 #include <optional>
 #include <string_view>
 
 #include "base/format.h"
+#include "base/ids.h"
 #include "io/consensus.h"
 #include "io/runtime.h"
 
@@ -32,5 +33,9 @@ Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus)
 // Version 0.1 reads no format. So each node's entry is given a field that it can't read, and none
 // of its nodes can then register or find another, nor its commands create a database.
 Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus);
+
+// A host of version 0.2 runs on when the format rises past it, and is of no use. This has it exit,
+// so that it is started again from the new package. It does nothing to a host of another version.
+Task<Result<>> DismissVersion02(io::Runtime& runtime, io::Consensus& consensus, NodeName host);
 
 }  // namespace neap::catalog

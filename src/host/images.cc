@@ -50,7 +50,8 @@ Task<Result<bool>> FollowsTtls(catalog::Catalog& catalog, const catalog::Databas
                                Format format) {
   NEAP_CO_LET(const bool inherited, co_await AreTtlsInherited(catalog.consensus(), copy));
   if (inherited || format < Format::kV5) co_return inherited;
-  co_return co_await catalog.WasRebuilt();
+  NEAP_CO_LET(const catalog::Marks marks, co_await catalog.ReadMarks());
+  co_return marks.rebuilt >= copy.created;
 }
 
 void TakeTtls(engine::Settings& copy, const engine::Settings& source) {

@@ -90,14 +90,30 @@ Task<Result<>> Volumes::Open(Replicas& replicas) {
     replicas.GiveUp(context, outcome.error());
   }
   NEAP_CO_TRY(CallRoll());
+  const bool unlisted = co_await MayBeUnlisted(replicas);
+  const bool lacks_some = unlisted || !missing_.empty();
   for (Context& context : replicas.contexts()) {
-    if (missing_.empty() || Enrolled(volumes_, of(context))) continue;
+    if (!lacks_some || Enrolled(volumes_, of(context))) continue;
     Rare<"host: a data folder was missing">();
     of(context).stranger = !context.failure;
     replicas.GiveUp(context,
                     {ErrorKind::kSystem, "it is not the folder that this host had before"});
   }
   co_return {};
+}
+
+// Whether the only labels are in folders that can't be read. Those list the host's folders, and
+// would disown a new one at the next start, with all that it had confirmed meanwhile.
+Task<bool> Volumes::MayBeUnlisted(Replicas& replicas) {
+  const auto labelled = [](const Volume& volume) { return volume.folder.stored().has_value(); };
+  const auto away = [](const Context& context) { return context.failure.has_value(); };
+  if (std::ranges::any_of(volumes_, labelled) || std::ranges::none_of(replicas.contexts(), away))
+    co_return false;
+  const Context& any = replicas.context();
+  const auto known = co_await catalog::ReadFolders(any.catalog.consensus(), any.self);
+  if (!known) co_return true;
+  const auto kept = [this](FolderId id) { return std::ranges::count(given_up_, id) == 0; };
+  co_return known->has_value() && std::ranges::count_if((*known)->used, kept) > 1;
 }
 
 Result<> Volumes::CallRoll() {

@@ -77,6 +77,7 @@ class Volumes {
  private:
   [[nodiscard]] bool several() const { return volumes_.size() > 1; }
   [[nodiscard]] Result<> CallRoll();
+  Task<bool> MayBeUnlisted(replication::Replicas& replicas);
   [[nodiscard]] Result<> CheckDoubles(replication::Replicas& replicas);
   Task<> KeepOne(replication::Replicas& replicas, replication::Context& context);
   Task<> Enrol(replication::Replicas& replicas);

@@ -135,6 +135,19 @@ def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, versi
         assert "format 5" in refusal(*serve(old, "host-0"))
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("version", ["0.2"], indirect=True)
+def test_a_host_that_was_only_paused_for_the_migration_exits(old, tmp_path):
+    """Bug 12.44. A service manager then starts it from the new package."""
+    described = as_on_real_machines(old, tmp_path)
+    old.kill("host-0", "host-1", "worker-0")
+    old.pause("host-2")
+    neap("upgrade", "--offline", "--all-stopped", "--cluster", described)
+    old.resume("host-2")
+    wait_until(lambda: not is_running(old.node("host-2")["pid"]))
+    assert "so this process gives way" in old.log("host-2")
+
+
 def test_on_real_machines_the_operator_vouches_for_silent_nodes(old, tmp_path):
     migrate = ("upgrade", "--offline", "--cluster", as_on_real_machines(old, tmp_path))
     old.kill("host-0", "host-1")

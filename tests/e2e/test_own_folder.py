@@ -87,8 +87,8 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a limit: no call writes to a file only if it is unchanged", strict=False,
-                   raises=AssertionError)
+@pytest.mark.xfail(reason="bug 12.120: no call writes to a file only if it is unchanged",
+                   strict=True, raises=AssertionError)
 def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
         start_cluster, tmp_path):
     cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
@@ -152,6 +152,28 @@ def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_clust
         if path.stat().st_mtime > started and path.stat().st_size > 0:
             path.unlink()
     assert arrived.items() <= contents(folder).items()
+    cluster.up()
+    assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
+
+
+def test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files(start_cluster):
+    """Bug 20.43. The manual's steps 2 to 5 would ruin that log."""
+    manual = (Path(__file__).parents[2] / "docs/disks.md").read_text()
+    assert "`checkpoints-set-aside` has a file, the log was whole: go to step 6" in manual
+    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    client = cluster.create("acme")
+    client.set("flushed", "value")
+    cluster.run("db", "purge", "acme", "--wait")
+    client.set("logged", "value")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    rest = shutil.move(folder / "files", folder.with_name("rest"))
+    cluster.up()
+
+    cluster.kill("host-0")
+    for path in rest.iterdir():
+        path.rename(folder / "files" / path.name)
+    assert not any(folder.glob("*-set-aside/*"))
     cluster.up()
     assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
 

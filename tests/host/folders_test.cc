@@ -130,6 +130,19 @@ TEST_F(Folders, ALabelThatTheLastProcessLeftHalfWrittenIsRemoved) {
   EXPECT_THAT(disk(1).Paths(), Not(Contains("label.part")));
 }
 
+// Bug 20.44. Under a new id, the other's label would disown it at the next start.
+TEST_F(Folders, OneWithNoLabelIsNotTakenWhileTheOthersCannotBeRead) {
+  cluster.machine(0).Kill();
+  disk(1).RemoveAll(kLabelPath);
+  Break(disk(0));
+  Restart({0, 1});
+  world.RunFor(2min);
+  EXPECT_NE(cluster.exit(0), "");
+  EXPECT_THAT(disk(1).Paths(), Not(Contains(kLabelPath)));
+  EXPECT_LT(WriteFor("beta", 5s), 2s);
+  EXPECT_THAT(Beta().config.in_sync, Not(Contains("host-0")));
+}
+
 TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   Break(disk(1));
   EXPECT_LT(WriteFor("beta", 5s), 1s);

@@ -1,5 +1,6 @@
 // The places of blocked clients: none is lost while its client waits, and none is left afterwards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -524,6 +525,20 @@ TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
     EXPECT_EQ(consumer.Receive(50ms), "-UNBLOCKED the stream key no longer exists") << removal[0];
     EXPECT_EQ(reader.Receive(), "(nil)");
   }
+}
+
+// Expected to fail: what is left of bug 12.61.
+TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
+  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  ASSERT_TRUE(cluster_.Settle());
+  cluster_.machine(0).runtime().SetClockError(10min);
+  Tenant& first = Block({"BLPOP", "q", "0"});
+  cluster_.machine(0).runtime().SetClockError(0s);
+  world_.RunFor(10s);
+  Block({"BLPOP", "q", "0"});
+  ASSERT_EQ(client_.Do({"RPUSH", "q", "a", "b"}), "2");
+  const std::string popped = first.Receive();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(popped, "[q a]") << "bug 12.61", "bug 12.61");
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires) {

@@ -1,20 +1,17 @@
 """Restarts, migrations and bursts at the worst moment."""
 
 import contextlib
-import json
 import os
 import struct
 import subprocess
 import time
 from pathlib import Path
 
-import cluster
-from cluster import alive, files, neap, purge_bound, search
+from cluster import files, neap, purge_bound, search
 from open_bugs import open_bug
 from rig import Rig, given, within
 
 TRIGGER = not os.environ.get("CONTROL")
-RELEASES = os.environ.get("NEAP_RELEASE", "build/release")
 EVERY_NODE = -1
 CLOCKS = Path(__file__).with_name("clocks.c").read_text()
 
@@ -51,28 +48,6 @@ class Clocked(Rig):
         lost = (time.monotonic() - began) * TRIGGER
         self.set_clocks(self.node(host)["pid"], -lost, -lost)
         self.resume(host)
-
-
-@contextlib.contextmanager
-def release(version):
-    """Commands run that release meanwhile."""
-    new, old = cluster.binary, os.path.abspath(f"{RELEASES}/{version}/neap")
-    given(os.path.exists(old), f"version {version} is not built")
-    cluster.binary = lambda: old
-    try:
-        yield
-    finally:
-        cluster.binary = new
-
-
-@contextlib.contextmanager
-def begun_by(version, c):
-    with contextlib.ExitStack() as stack:
-        with release(version):
-            stack.enter_context(c)
-            c.create("acme")
-            c.settled("acme")
-        yield c
 
 
 @open_bug("12.64")
@@ -169,32 +144,3 @@ def test_a_purge_is_late_when_the_workers_have_just_slowed_down():
     """The same, for a hash that has long been that large, if the workers are slowed to that rate
     shortly before the deadline."""
     need_a_purge_on_time(add_24_mib, lambda c: TRIGGER and slow_workers(c))
-
-
-@open_bug("12.44")
-def test_old_hosts_that_were_only_paused_for_a_migration_keep_a_database_from_serving():
-    """Once faults stop, every database serves within 20 s (promises.md). Two hosts of 0.2 are
-    paused while the operator vouches that all have stopped. Any host that exits is started again
-    from the new package, as a service manager would."""
-    with begun_by("0.2", Rig(interval="7d")) as c:
-        c.ask("acme", [("SET", "k", 1)])
-        described = {**json.load(open(c.file)), "credentials": c.dir + "/credentials"}
-        for node in described["nodes"]:  # As on real machines.
-            del node["dir"], node["pid"], node["started"]
-        with open(path := c.scratch + "/real.json", "w") as f:
-            json.dump(described, f)
-        c.pause(*c.names("host"))
-        c.kill("host-0", *c.names("worker"))
-        (TRIGGER or c.kill("host-1", "host-2"))
-        neap("upgrade", "--offline", "--all-stopped", "--cluster", path)
-        c.resume("host-1", "host-2")
-
-        def serves():
-            for host in c.names("host"):
-                alive(c.node(host)["pid"]) or c.serve(host)
-            return c.attempt("acme", "SET", "k", 2, host="host-0") == "OK"
-
-        assert within(30, serves, pause=1), (
-            "30 s after the pause, a write through the new host gets:"
-            f" {c.attempt('acme', 'SET', 'k', 2, host='host-0')}"
-        )

@@ -10,25 +10,11 @@ import subprocess
 import threading
 import time
 
-import cluster
 from cluster import neap
 from open_bugs import open_bug
-from rig import OPEN, Rig, SHORT, given, swap, within
+from rig import OPEN, Rig, SHORT, swap, within
 
 CONTROL = bool(os.environ.get("CONTROL"))
-RELEASES = {
-    "0.1": os.environ.get("NEAP_01", "build/release/neap"),
-    "0.2": os.environ.get("NEAP_02", "build/release/0.2/neap"),
-    "0.3": os.environ.get("NEAP_03", "build/release/0.3/neap"),
-    "new": os.environ.get("NEAP") or "build/neap",
-}
-
-
-def use(release):
-    """Commands and nodes that start from now on are of that release."""
-    given(os.path.exists(RELEASES[release]), f"it needs {RELEASES[release]}")
-    os.environ["NEAP"] = RELEASES[release]
-    cluster.binary.cache_clear()
 
 
 class Members(dict):
