@@ -135,6 +135,19 @@ def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, versi
         assert "format 5" in refusal(*serve(old, "host-0"))
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("version", ["0.2"], indirect=True)
+def test_a_host_that_was_only_paused_for_the_migration_exits(old, tmp_path):
+    """Bug 12.44. A service manager then starts it from the new package."""
+    described = as_on_real_machines(old, tmp_path)
+    old.kill("host-0", "host-1", "worker-0")
+    old.pause("host-2")
+    neap("upgrade", "--offline", "--all-stopped", "--cluster", described)
+    old.resume("host-2")
+    wait_until(lambda: not is_running(old.node("host-2")["pid"]))
+    assert "so this process gives way" in old.log("host-2")
+
+
 def test_on_real_machines_the_operator_vouches_for_silent_nodes(old, tmp_path):
     migrate = ("upgrade", "--offline", "--cluster", as_on_real_machines(old, tmp_path))
     old.kill("host-0", "host-1")
@@ -237,7 +250,12 @@ def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
     """Bug 20.27. It reads no format, and would make backups that purges know nothing of."""
     old.kill("host")
     old.kill("worker")
+    on_another_machine = old.file.read_text()
     old.run("upgrade", "--offline")
+    with running(version):
+        assert "is not a cluster file" in refusal("up", "--dir", old.dir, "--detach")
+    migrated = old.file.read_text()
+    old.file.write_text(on_another_machine)
     with contextlib.ExitStack() as nodes:
         for host in old.names("host"):
             config = old.dir / "config" / f"{host}.toml"
@@ -247,8 +265,29 @@ def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
             assert any("serving" in line for line in node.stderr)
         with running(version):
             assert old.run("db", "create", "later", check=False).returncode == 1
+    old.file.write_text(migrated)
     old.up()
     assert old.create("later").incr("count") == 1
+
+
+@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+def test_purges_allow_for_version_01_after_a_migration_without_a_catalog(old, version):
+    """Bug 20.27. Then only the cluster file keeps it out, and each machine has its own."""
+    with running(version):
+        old.down()
+    shutil.rmtree(old.node("etcd-0")["dir"])
+    on_another_machine = old.file.read_text()
+    neap("upgrade", "--offline", "--dir", old.dir)
+    with running(version):
+        assert "is not a cluster file" in refusal("up", "--dir", old.dir, "--detach")
+        old.file.write_text(on_another_machine)
+        old.up()
+        old.run("catalog", "rebuild")
+        old.create("later")
+        old.down()
+    neap("upgrade", "--offline", "--dir", old.dir)
+    old.up()
+    assert "every copy" not in old.run("db", "purge", "later", "--wait").stdout
 
 
 def begin_queues(cluster):

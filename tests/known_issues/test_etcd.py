@@ -8,25 +8,11 @@ import socket
 import threading
 import time
 
-import cluster
 from cluster import neap
 from open_bugs import open_bug
-from rig import Rig, given, swap, within
+from rig import Rig, swap, within
 
 CONTROL = bool(os.environ.get("CONTROL"))
-RELEASES = {
-    "0.1": os.environ.get("NEAP_01", "build/release/neap"),
-    "0.2": os.environ.get("NEAP_02", "build/release/0.2/neap"),
-    "0.3": os.environ.get("NEAP_03", "build/release/0.3/neap"),
-    "new": os.environ.get("NEAP") or "build/neap",
-}
-
-
-def use(release):
-    """Commands and nodes that start from now on are of that release."""
-    given(os.path.exists(RELEASES[release]), f"it needs {RELEASES[release]}")
-    os.environ["NEAP"] = RELEASES[release]
-    cluster.binary.cache_clear()
 
 
 class Members(dict):
@@ -193,18 +179,3 @@ def test_no_purge_is_confirmed_over_a_link_that_takes_4_s_for_the_catalog():
         assert not done.returncode, "`db purge --wait` says: " + " ".join(
             done.stderr.splitlines()[-1:]
         )
-
-
-@open_bug("20.27")
-def test_version_01_still_runs_a_cluster_that_was_migrated_without_its_catalog():
-    """`upgrade --offline` says that no earlier release can then run the cluster. It shuts 0.1 out
-    through the nodes' entries in the catalog, and a lost catalog has none."""
-    use("0.1")
-    with Rig(workers=1, interval="7d") as c:
-        c.create("acme")
-        neap("down", "--dir", c.dir)
-        shutil.rmtree(c.folder("etcd-0"))
-        use("new")
-        neap("upgrade", "--offline", "--dir", c.dir)
-        use("0.1")
-        assert c.up(check=False).returncode, "version 0.1 runs it"
