@@ -6,16 +6,16 @@
 
 **Cause.** Both libraries pop a job, and record it with a second write. If either got `outcome unknown`, the worker exited with the only copy.
 
-**Fix.** From format 5 a forwarded write has a random number. The primary sends that and the write's result to its backups, in the message that has the entry (`replication/receipts.h`).
-If the link to the primary ends, the forwarder waits for the write's fence to close, and asks whoever leads (`host/outcomes.h`). A receipt gives the reply. If there is none, and that
-host has all receipts since an entry that the forwarder knew of beforehand, the write was not done and is sent again. Otherwise the outcome is still unknown.
+**Fix.** From format 5 a forwarded write has a random number. The primary sends that and the write's result to its backups, in the message that has the entry (`replication/kept_results.h`).
+If the link to the primary ends, the forwarder waits for the write's fence to close, and asks whoever leads (`host/outcomes.h`). A kept result gives the reply. If there is none, and that
+host has all results since the write came to its primary, the write was not done and is sent again. Otherwise the outcome is still unknown.
 A result that rests on the time is told only if a backup's clock bore it out.
 
-**Rejected.** A receipt as a key of the hidden family, or on disk with its entry. A reply holds values that the write has removed, so it would have to be purged by their deadlines.
+**Rejected.** A result as a key of the hidden family, or on disk with its entry. A reply holds values that the write has removed, so it would have to be purged by their deadlines.
 
 **A first try** asked only a successor. When just the link was reset, none came, and the write waited 4 s. `ResetsAloneDeposeAndEvictNobody` caught that.
 
-**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A replica keeps up to 2 MiB of them, for up to 10 s. `outcome unknown` now comes after 4 s
+**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A host keeps up to 32 MiB of them, for up to 6 s. `outcome unknown` now comes after 4 s
 if no primary can be reached, where it could come after 0.2 s.
 
 **What no server can cure.** If the worker's own host dies, or its connection breaks, a pop that has committed may never be read. The database can't tell that from a pop that was read and acted on,
@@ -26,37 +26,6 @@ so to put the job back would hand some out twice. Redis loses the job too.
 
 **Why it was missed.** `outcome unknown` breaks no promise of the protocol, which is all that the simulation and the audit judge. The applications' tests failed over idle workers.
 
-**Tests.** `Outcomes` and `LostReceipts` in `host_test`.
+**Tests.** `Outcomes` and `LostResults` in `host_test`.
 
-## 21.110: a write after a long job still gets `outcome unknown` (open)
-
-**Found by.** A test of this fix, by a model that had not written it.
-
-**How it showed.** A worker popped a job, worked for 10 s, and recorded it just after the primary froze, while another host forwarded 20 writes a second. It got `outcome unknown`,
-and the write was not done. A job of 2 s was enough if the other client's replies had 100 KB each.
-
-**Cause.** `WriteTag::after` comes from the host's last forwarded reply, however old. Receipts that were dropped before the write was even sent then make `CompleteAfter` false.
-
-**Fix.** None has been tried.
-
-**Tests.** The two `DroppedReceipts` tests in `host_test`, which are expected to fail.
-
-## 21.111: a primary that has the receipt says `outcome unknown` (open)
-
-**Found by.** A test of this fix, by a model that had not written it.
-
-**How it showed.** No node failed, but the forwarder's link was reset while a logged write was unanswered. `SET lock v NX EX 60` got `outcome unknown`, and had the lock.
-`LPOP` got that error if a backup took 0.5 s to acknowledge. The pop then committed, so the job was lost.
-
-**Cause.** Only a backup clears a receipt's `right_until`, so the primary never tells a result of its own that rests on the time. And the read in `OutcomeFinder::FindHere` observes no key,
-so it does not wait for the entry, and a receipt that has yet to commit gives a final `kUnknown`.
-
-**Fix.** None has been tried.
-
-**Tests.** The two `HeldReceipts` tests in `host_test`, which are expected to fail.
-
-## Untried leads
-
-- `Receipts::Take` trusts one backup's raw wall clock.
-- Receipts have no memory budget for the whole host.
-- A resend just under 4 s may stretch a request to about 8 s.
+[21.110](21.110-a-write-after-a-long-job.md) and [21.111](21.111-a-result-that-was-not-told.md) are what a test of this fix found.

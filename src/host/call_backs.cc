@@ -27,6 +27,7 @@ class CallBacks::Forwarder {
   // For good. Its next write gets another Forwarder.
   [[nodiscard]] bool failed() const { return failed_ || channel_.expired(); }
   void Allow(Duration patience) { patience_ = std::max(patience_, patience); }
+  void Announce(WriteTag tag) { arrived_.push_back(tag); }
 
   // One that has yet to be made.
   std::shared_ptr<Call> NextCall() {
@@ -42,7 +43,8 @@ class CallBacks::Forwarder {
     co_await io::Yield(all_.runtime_);
     const std::shared_ptr<Call> call = std::exchange(next_, nullptr);
     if (!failed()) {
-      Task<Result<rpc::Done>> answer = channel_.lock()->Call(StillWaiting{}, patience_);
+      Task<Result<rpc::Done>> answer =
+          channel_.lock()->Call(StillWaiting{std::exchange(arrived_, {})}, patience_);
       if (!co_await std::move(answer)) {
         Rare<"host: a forwarder did not answer a call back">();
         failed_ = true;
@@ -58,16 +60,19 @@ class CallBacks::Forwarder {
   Duration patience_{};
   bool failed_ = false;
   std::shared_ptr<Call> next_;
+  std::vector<WriteTag> arrived_;
   Scope scope_;
 };
 
-CallBacks::Unlogged::Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience)
+CallBacks::Unlogged::Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience,
+                              WriteTag tag)
     : all_(all), db_(db), forwarder_(all.forwarders_[&channel].lock()) {
   if (!forwarder_ || forwarder_->failed()) {
     forwarder_ = std::make_shared<Forwarder>(all, channel);
     all.forwarders_[&channel] = forwarder_;
   }
   forwarder_->Allow(patience);
+  if (tag.request != 0) forwarder_->Announce(tag);
   Counts& counts = all.unlogged_[db];
   const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
   ++(count != counts.end() ? *count : counts.emplace_back(forwarder_, 0)).second;

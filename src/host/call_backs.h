@@ -8,6 +8,7 @@
 // may have run anything before it came.
 #pragma once
 
+#include <limits>
 #include <map>
 #include <memory>
 #include <utility>
@@ -18,10 +19,20 @@
 
 namespace neap::host {
 
+// What a forwarded write is known by, from format 5.
+struct WriteTag {
+  std::uint64_t request = 0;  // Zero if it has none.
+  // A primary logs it after this entry, or not at all.
+  LogIndex after = std::numeric_limits<LogIndex>::max();
+};
+
 // From a primary to a forwarder, over the channel that a write came by.
 struct StillWaiting {
   static constexpr rpc::Type kType = 71;
+  static constexpr std::size_t kFieldsInV4 = 0;
   using Reply = rpc::Done;
+
+  std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
 };
 
 // On the primary. One call to a forwarder serves all the requests of a turn, of all databases.
@@ -33,7 +44,7 @@ class CallBacks {
   class Unlogged {
    public:
     // The forwarder has `patience` to answer each call.
-    Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience);
+    Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience, WriteTag tag);
     Unlogged(const Unlogged&) = delete;
     Unlogged& operator=(const Unlogged&) = delete;
     ~Unlogged();

@@ -25,12 +25,12 @@ Result<> ForwardFence::Pass() {
 
 void ForwardFence::OnLogging(Instant right_until) {
   if (request_ == 0) return;
-  replication::Receipt receipt{request_};
-  if (result_->size() <= replication::Receipts::kMostResultBytes) {
-    receipt.result = Bytes(std::string(*result_));
+  replication::WriteResult result{request_};
+  if (result_.size() <= replication::KeptResults::kMostReplyBytes) {
+    result.reply = Bytes(std::string(result_));
   }
-  if (right_until != Instant::max()) receipt.right_until = right_until;
-  replicas_.Find(db_)->store().receipts().Expect(std::move(receipt));
+  if (right_until != Instant::max()) result.right_until = right_until;
+  replicas_.Find(db_)->store().results().Expect(std::move(result));
 }
 
 Uptime ForwardFence::Deadline() const {

@@ -18,8 +18,10 @@ namespace neap::host {
 // On the primary.
 class ForwardFence final : public engine::Fence {
  public:
+  // The write is logged with `result`, as that is by then.
   ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
-               rpc::Channel& channel, Uptime heard, Duration window)
+               rpc::Channel& channel, Uptime heard, Duration window, WriteTag tag,
+               const std::string& result)
       : replicas_(replicas),
         db_(db),
         runtime_(replicas.context().runtime),
@@ -27,14 +29,11 @@ class ForwardFence final : public engine::Fence {
         channel_(channel),
         heard_(heard),
         window_(window),
-        unlogged_(std::in_place, call_backs, db, channel, window) {}
+        unlogged_(std::in_place, call_backs, db, channel, window, tag),
+        request_(tag.request),
+        result_(result) {}
 
   [[nodiscard]] Result<> Pass() override;
-  // Has the write logged with a receipt for `result`, as that is by then.
-  void KeepReceipt(std::uint64_t request, const std::string& result) {
-    request_ = request;
-    result_ = &result;
-  }
   void OnLogging(Instant right_until) override;
   // Whether it has refused the write. The forwarder may then send it again.
   [[nodiscard]] bool lapsed() const { return lapsed_; }
@@ -51,8 +50,8 @@ class ForwardFence final : public engine::Fence {
   Duration window_;
   std::optional<CallBacks::Unlogged> unlogged_;
   bool lapsed_ = false;
-  std::uint64_t request_ = 0;
-  const std::string* result_ = nullptr;
+  std::uint64_t request_;
+  const std::string& result_;
 };
 
 // On the forwarder. If the primary dies, the tenant waits for the window to pass, so a `hasty`

@@ -21,7 +21,6 @@ struct Route {
   bool Learn(const catalog::Database& heard);
 
   catalog::Database record;
-  LogIndex committed = 0;  // As a primary last said.
   Uptime looked_up{};
   std::uint64_t timed_version = 0;  // Of the last record for whose sake the time was made sure of.
   bool from_catalog = false;        // When it was last looked up.

@@ -16,7 +16,21 @@ struct FindOutcome {
 
 }  // namespace
 
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder) : finder_(finder) {
+  io::Runtime& runtime = finder.replicas_.context().runtime;
+  if (runtime.format() < Format::kV5) return;
+  tag_.request = runtime.random().Next() | 1;
+  finder.sent_.emplace(tag_.request, &tag_);
+}
+
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
+  replicas_.context().links.handlers().On<StillWaiting>(
+      [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<rpc::Done>> {
+        for (const WriteTag& tag : call.arrived) {
+          if (const auto sent = sent_.find(tag.request); sent != sent_.end()) *sent->second = tag;
+        }
+        co_return rpc::Done{};
+      });
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });
 }
@@ -38,26 +52,37 @@ Task<Result<Outcome>> OutcomeFinder::FindHere(DbId db, WriteTag tag) {
   // If only the link broke, the write may still be here. After this it can't be logged.
   if (call_backs_.Needed(db)) co_await call_backs_.Await(db);
   const Failure moved = Fail(ErrorKind::kUnavailable, "it is not the primary");
-  replication::Primary* const primary = replicas_.PrimaryOf(db);
+  replication::Primary* primary = replicas_.PrimaryOf(db);
   if (primary == nullptr) co_return moved;
   // As a read, so that its log is the one that counts, and all that it inherited has committed.
   const replication::Store& store = replicas_.Find(db)->store();
-  Outcome outcome;
+  std::optional<replication::KeptResults::Kept> kept;
+  bool complete = false;
   const auto look = [&](engine::Transaction& /*transaction*/) -> Task<Result<>> {
-    const replication::Receipt* const receipt = store.receipts().Find(tag.request);
-    if (receipt == nullptr) {
-      outcome = {store.receipts().CompleteAfter(tag.after) ? kNotDone : kUnknown};
-    } else if (receipt->index <= store.history().committed() && !receipt->result.empty() &&
-               !receipt->right_until) {
-      outcome = {kDone, receipt->result};
-    } else {
-      outcome = {};
+    complete = store.results().CompleteAfter(tag.after);
+    if (const auto* const found = store.results().Find(tag.request, tag.after)) kept = *found;
+    if (kept && kept->result.index > store.history().committed()) {
+      co_return Fail(ErrorKind::kUnavailable, "the write has yet to commit");
     }
     co_return {};
   };
+  const std::optional<replication::Beat> mark = primary->confirmations().Mark();
   NEAP_CO_LET(const replication::Served served, co_await primary->Serve({}, look));
-  if (served != replication::Served::kDone) co_return moved;
-  co_return outcome;
+  primary = replicas_.PrimaryOf(db);
+  if (served != replication::Served::kDone || primary == nullptr) co_return moved;
+  if (!kept) co_return Outcome{complete ? kNotDone : kUnknown};
+
+  const auto& [result, since] = *kept;
+  if (result.reply.empty()) co_return Outcome{};
+  // Its first run may have been cut off before the clocks had borne its time out.
+  if (mark && result.right_until &&
+      !primary->confirmations().BorneOut(*mark, {since, *result.right_until})) {
+    if (replicas_.context().runtime.Now() - since.uptime >= replication::kClockPatience) {
+      co_return Outcome{};
+    }
+    co_return Fail(ErrorKind::kUnavailable, "a quicker heartbeat may bear its time out");
+  }
+  co_return Outcome{kDone, result.reply};
 }
 
 }  // namespace neap::host

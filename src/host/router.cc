@@ -106,8 +106,6 @@ class Router::Tenant final : public redis::Tenant {
 void Router::Serve(rpc::Handlers& handlers) {
   locator_.Serve(handlers);
   outcomes_.Serve(handlers);
-  context_.links.handlers().On<StillWaiting>(
-      [](rpc::Channel&, StillWaiting) -> Task<Result<rpc::Done>> { co_return rpc::Done{}; });
   handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
     return Answer(channel, std::move(forward));
   });
@@ -118,17 +116,13 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
     co_return Fail(ErrorKind::kUnavailable, "a forwarded write came with no time to fence it by");
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
-  const LogIndex committed = context_.runtime.format() >= Format::kV5
-                                 ? replicas_.Find(forward.id)->store().history().committed()
-                                 : 0;
-  // An operator has accepted the loss of that part of the log.
-  if (forward.tag.after > replicas_.Find(forward.id)->store().history().last().index) {
-    co_return Forwarded{Redirect{"its log has gone back"}, {}, committed};
-  }
+  std::string out;
   std::optional<ForwardFence> fence;
   if (forward.batch.writes && forward.heard) {
+    const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
     fence.emplace(replicas_, call_backs_, forward.id, channel, *forward.heard,
-                  forward.window.value_or(replication::kLease));
+                  forward.window.value_or(replication::kLease),
+                  WriteTag{forward.request, committed}, out);
   }
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
   const auto share = shares_.Of(replicas_.Find(forward.id)->record().name, forward.id);
@@ -137,15 +131,13 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   if (size > redis::kGuaranteedBytes && !request.TryResize(size)) co_return request.Refusal(size);
 
   tenancy::Tab tab(share);
-  std::string out;
-  if (fence) fence->KeepReceipt(forward.tag.request, out);
   Attempt attempt =
       co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr);
-  if (fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
+  if (!attempt && fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
   NEAP_CO_LET(auto redirect, std::move(attempt));
   const std::size_t reply_bytes = out.size();
   const auto reply = std::make_shared<ClaimedReply>(std::move(out), tab.Keep(reply_bytes));
-  co_return Forwarded{std::move(redirect), Bytes(reply, reply->text), committed};
+  co_return Forwarded{std::move(redirect), Bytes(reply, reply->text)};
 }
 
 Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
@@ -474,10 +466,11 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Uptime last_pong = link->last_pong();
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   if (batch.writes) link->Renew(sent);
-  const WriteTag tag = batch.writes ? NewTag(route) : WriteTag{};
+  std::optional<OutcomeFinder::Sent> write;
+  const std::uint64_t request = batch.writes ? write.emplace(outcomes_).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
-      channel->Call(Forward{tenant.id(), batch, link->answered(), window, tag}, kForwardLimit);
+      channel->Call(Forward{tenant.id(), batch, link->answered(), window, request}, kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
   const auto deposed = [&]() -> Task<bool> {
@@ -507,8 +500,9 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
     if (const Duration left = started + kRequestLimit - runtime.Now();
-        channel->closed() && tag.request != 0 && left > 0s) {
-      auto found = co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, tag));
+        write && request != 0 && left > 0s) {
+      auto found =
+          co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));
       if (found) reply = std::move(found);
       if (reply && reply->redirect && redis::HasScript(batch)) co_return DiedWithScript(host);
     }
@@ -521,15 +515,9 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
       co_return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
   }
   if (!reply) co_return Failure(std::move(reply.error()));
-  if (reply->committed > 0) route.committed = reply->committed;
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
-}
-
-WriteTag Router::NewTag(const Route& route) {
-  if (context_.runtime.format() < Format::kV5) return {};
-  return {context_.runtime.random().Next() | 1, route.committed};
 }
 
 // Gives the reply that `host` owes.
@@ -546,11 +534,11 @@ Task<Result<Router::Forwarded>> Router::FindReply(Route& route, NodeName host, s
     epoch = route.record.config.epoch;
   }
   if (outcome.kind == Outcome::Kind::kDone) {
-    Rare<"host: a receipt gave the reply to a write">();
+    Rare<"host: a kept result gave the reply to a write">();
     co_return Forwarded{std::nullopt, outcome.result};
   }
-  if (outcome.kind != Outcome::Kind::kNotDone) co_return Fail(ErrorKind::kUnknown, "no receipt");
-  Rare<"host: the receipts showed that a write was not done">();
+  if (outcome.kind != Outcome::Kind::kNotDone) co_return Fail(ErrorKind::kUnknown, "nobody knows");
+  Rare<"host: the kept results showed that a write was not done">();
   co_return Forwarded{Redirect{"its primary stopped answering"}};
 }
 

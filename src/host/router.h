@@ -59,11 +59,8 @@ class Router final : public redis::Backend {
     std::optional<catalog::Database> record;
   };
   struct Forwarded {
-    static constexpr std::size_t kFieldsInV4 = 2;
-
     std::optional<Redirect> redirect;
     Bytes result;
-    LogIndex committed = 0;  // For the next WriteTag.
   };
   struct Forward {
     static constexpr rpc::Type kType = 70;
@@ -77,7 +74,7 @@ class Router final : public redis::Backend {
     redis::Batch batch;
     std::optional<Uptime> heard;  // See host/forwarding.h.
     std::optional<Duration> window;
-    WriteTag tag;
+    std::uint64_t request = 0;  // See WriteTag.
   };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
@@ -100,7 +97,6 @@ class Router final : public redis::Backend {
                         std::string& out, bool first_try, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
-  [[nodiscard]] WriteTag NewTag(const Route& route);
   Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 
   replication::Replicas& replicas_;

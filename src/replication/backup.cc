@@ -11,7 +11,7 @@ Result<> Backup::OnAppend(Append append) {
   store_.TruncateAfter(append.after);
   for (Entry& entry : append.entries) store_.Append(std::move(entry));
   if (!append.entries.empty()) {
-    store_.receipts().Take(std::move(append.receipts), store_.history().last().index);
+    store_.results().Take(std::move(append.results), store_.history().last().index);
   }
   store_.Persist();
   store_.Commit(std::min(append.committed, store_.history().last().index));

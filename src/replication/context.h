@@ -72,6 +72,7 @@ struct Commons {
   // the network.
   rpc::Dialer detouring{services.runtime, services.network};
   Reclaimer reclaimer{services.runtime};
+  KeptResults::Budget results_budget;
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

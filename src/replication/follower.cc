@@ -112,7 +112,7 @@ void Follower::Send(std::vector<FileId> lost) {
     Append append{store_.id(), sent_, history.committed(),
                   history.After(sent_, kAppendBytes, store_.persisted()), std::exchange(lost, {})};
     if (context_.runtime.format() >= Format::kV5 && !append.entries.empty()) {
-      append.receipts = store_.receipts().Between(sent_, sent_ + append.entries.size());
+      append.results = store_.results().Between(sent_, sent_ + append.entries.size());
     }
     to->Send(append);
     sent_ += append.entries.size();

@@ -11,7 +11,7 @@
 #include "catalog/records.h"
 #include "clock/reading.h"
 #include "replication/history.h"
-#include "replication/receipts.h"
+#include "replication/kept_results.h"
 #include "rpc/channel.h"
 
 namespace neap::replication {
@@ -85,7 +85,7 @@ struct Append {
 
   static constexpr std::size_t kFieldsInV4 = 5;
 
-  std::optional<std::vector<Receipt>> receipts;  // Of these entries, if the primary has them all.
+  std::optional<std::vector<WriteResult>> results;  // Of these entries, if the primary has all.
 };
 
 struct Ack {

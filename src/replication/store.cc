@@ -71,7 +71,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   if (holder != record_.holders.end()) noted_on_disk_ = holder->purged_through;
   opened_beside_set_aside_ = context_.log.set_aside().any();
   persisted_ = durable_ = history_.last().index;
-  receipts_.Reset(history_.last().index);
+  results_.Reset(history_.last().index);
   stored_version_ = record_.version;
   holdings_.Need(NeededFiles());
   holdings_.KeepFound(std::move(files));
@@ -204,7 +204,7 @@ void Store::SetRecord(catalog::Database record) {
 void Store::Append(Entry entry) {
   if (entry.is_edit) holdings_.Need(engine::NewFiles(EditOf(entry)));
   if (entry.has_writes()) context_.files.errands().pace().OnTenant(entry.body.size(), id());
-  receipts_.OnEntry(history_.last().index + 1, entry);
+  results_.OnEntry(history_.last().index + 1, entry);
   history_.Append(std::move(entry));
   CountMemory();
 }
@@ -213,7 +213,7 @@ void Store::TruncateAfter(LogIndex index) {
   if (index == history_.last().index) return;
   Rare<"replication: an uncommitted tail was dropped">();
   history_.TruncateAfter(index);
-  receipts_.TruncateAfter(index);
+  results_.TruncateAfter(index);
   changed_ = true;
   persisted_ = std::min(persisted_, index);
   durable_ = std::min(durable_, index);
@@ -267,7 +267,7 @@ void Store::WriteWhole() {
 void Store::Replace(History history) {
   const Instant floor = ManifestFloor();
   history_ = std::move(history);
-  receipts_.Reset(history_.last().index);
+  results_.Reset(history_.last().index);
   Retire(holdings_.NeedOnly(NeededFiles(), floor));
   persisted_ = history_.last().index;
   durable_ = 0;

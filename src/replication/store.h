@@ -15,7 +15,7 @@
 #include "replication/context.h"
 #include "replication/history.h"
 #include "replication/holdings.h"
-#include "replication/receipts.h"
+#include "replication/kept_results.h"
 
 namespace neap::replication {
 
@@ -36,8 +36,8 @@ class Store {
   [[nodiscard]] const catalog::Database& record() const { return record_; }
   [[nodiscard]] std::uint64_t stored_version() const { return stored_version_; }
   [[nodiscard]] const History& history() const { return history_; }
-  [[nodiscard]] Receipts& receipts() { return receipts_; }
-  [[nodiscard]] const Receipts& receipts() const { return receipts_; }
+  [[nodiscard]] KeptResults& results() { return results_; }
+  [[nodiscard]] const KeptResults& results() const { return results_; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Standing standing() const { return standing_; }
@@ -156,7 +156,7 @@ class Store {
   bool stripped_ = false;
   Standing standing_ = Standing::kUnsound;
   History history_;
-  Receipts receipts_{context_.runtime};
+  KeptResults results_{context_.runtime, context_.commons.results_budget};
   Holdings holdings_;
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <list>
+
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -89,7 +91,7 @@ TEST_P(Outcomes, APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest) {
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
 
 // Their logs have the write, and they have forgotten whose it was.
-TEST(LostReceipts, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
+TEST(LostResults, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   Failover story(3);
   Cluster& cluster = story.cluster;
   cluster.machine(3).network().conditions().latency = {40ms, 40ms};
@@ -123,53 +125,128 @@ std::string RecordAfterJob(std::size_t forwarder, Duration job, std::size_t othe
   return reply;
 }
 
-TEST(DroppedReceipts, AWriteAfterALongJobShouldBeSentAgain) {
-  std::vector<std::string> replies;
-  for (const std::size_t forwarder : {1, 2, 3}) {
-    EXPECT_EQ(RecordAfterJob(forwarder, 2s, 1), "1");
-    replies.push_back(RecordAfterJob(forwarder, 10s, 1));
+TEST(DroppedResults, AWriteAfterALongJobIsSentAgain) {
+  for (const std::size_t forwarder : {1, 2, 3}) EXPECT_EQ(RecordAfterJob(forwarder, 10s, 1), "1");
+}
+
+TEST(DroppedResults, SoIsOneAfterOthersLargeReplies) {
+  EXPECT_EQ(RecordAfterJob(3, 2s, 1'000'000), "1");
+}
+
+// The backups' results begin long after the forwarder's last write.
+TEST(DroppedResults, AndOneAfterTheBackupsRestartedWheneverThePrimaryDies) {
+  for (Duration offset{}; offset < 4ms; offset += 250us) {
+    Failover story(3);
+    Cluster& cluster = story.cluster;
+    ASSERT_EQ(cluster.Do(0, {"SET", "other", "v"}), "OK");
+    for (const std::size_t backup : {1, 2}) {
+      cluster.machine(backup).Kill();
+      cluster.Start(backup);
+      cluster.world().RunFor(3s);
+      ASSERT_TRUE(cluster.Settle());
+    }
+    ASSERT_EQ(story.client.Do({"LLEN", "jobs"}), "3");
+    story.client.Send({"LPOP", "jobs"});
+    cluster.world().RunFor(offset);
+    cluster.machine(0).Kill();
+    EXPECT_EQ(story.client.Receive(), "a") << ToSeconds(offset);
+    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, testing::Each("1")) << "bug 21.110", "bug 21.110");
 }
 
-TEST(DroppedReceipts, AWriteAfterOthersLargeRepliesShouldBeSentAgain) {
-  const std::string reply = RecordAfterJob(3, 2s, 100'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "1") << "bug 21.110", "bug 21.110");
-}
-
-std::string LockAcrossReset(const std::vector<std::string>& command, Duration offset) {
-  Failover story(3);
-  story.client.Send(command);
-  story.cluster.world().RunFor(offset);
-  story.cluster.machine(0).network().ResetConnections();
-  std::string reply = story.client.Receive();
-  EXPECT_THAT(reply, testing::AnyOf("OK", HasSubstr("outcome unknown")));
-  EXPECT_EQ(story.client.Do({"GET", "lock"}), "v");
-  return reply;
-}
-
-TEST(HeldReceipts, ALockWithATtlShouldBeAnsweredAfterAReset) {
-  std::vector<std::string> replies;
-  for (Duration offset{}; offset < 8ms; offset += 500us) {
-    EXPECT_EQ(LockAcrossReset({"SET", "lock", "v", "NX"}, offset), "OK");
-    replies.push_back(LockAcrossReset({"SET", "lock", "v", "NX", "EX", "60"}, offset));
+TEST(HeldResults, ALockWithATtlIsAnsweredAfterAResetOrAKill) {
+  for (const bool kill : {false, true}) {
+    for (Duration offset{}; offset < 8ms; offset += 500us) {
+      Failover story(3);
+      sim::Machine& primary = story.cluster.machine(0);
+      story.client.Send({"SET", "lock", "v", "NX", "EX", "60"});
+      story.cluster.world().RunFor(offset);
+      kill ? primary.Kill() : primary.network().ResetConnections();
+      EXPECT_EQ(story.client.Receive(), "OK") << ToSeconds(offset);
+      EXPECT_EQ(story.client.Do({"GET", "lock"}), "v");
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, testing::Each("OK")) << "bug 21.111", "bug 21.111");
 }
 
-TEST(HeldReceipts, APopThatCommitsSlowlyShouldBeAnsweredAfterAReset) {
+// The lock's life began 0.7 s before it was asked for, and the reply is lost.
+TEST(HeldResults, ButNotIfThePrimarysClocksHadStoodStill) {
+  for (Duration offset{}; offset < 8ms; offset += 250us) {
+    Failover story(3);
+    sim::World& world = story.cluster.world();
+    sim::Machine& primary = story.cluster.machine(0);
+    primary.runtime().PauseWithClocks(/*wall_too=*/true);
+    world.RunFor(700ms);
+    primary.runtime().Resume();
+    const Instant asked = world.WallTime();
+    story.client.Send({"SET", "lock", "v", "NX", "EX", "60"});
+    world.RunFor(offset);
+    story.cluster.machine(3).network().OrphanConnectionsWith(primary.network());
+    const std::string reply = story.client.Receive();
+    primary.runtime().SetClockError(0s);
+    EXPECT_THAT(reply, testing::AnyOf("OK", HasSubstr("outcome unknown")));
+    world.RunFor(asked + 59700ms - world.WallTime());
+    if (reply == "OK") EXPECT_EQ(story.client.Do({"GET", "lock"}), "v") << ToSeconds(offset);
+  }
+}
+
+TEST(HeldResults, APopThatCommitsSlowlyIsAnsweredAfterAReset) {
   Failover story(3);
   Cluster& cluster = story.cluster;
   cluster.machine(2).disk().conditions().sync_latency = {500ms, 500ms};
   story.client.Send({"LPOP", "jobs"});
   cluster.world().RunFor(20ms);
   cluster.machine(0).network().ResetConnections();
-  const std::string reply = story.client.Receive();
-  EXPECT_THAT(reply, testing::AnyOf("a", HasSubstr("outcome unknown")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "a") << "bug 21.111", "bug 21.111");
+  EXPECT_EQ(story.client.Receive(), "a");
   cluster.world().RunFor(2s);
   EXPECT_NE(cluster.replica(0).primary(), nullptr);
   EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
+}
+
+// The forwarder's link stays up, and brings the old primary's own "outcome unknown".
+TEST(HeldResults, SoIsOneWhosePrimaryLosesItsBackupsAndStepsDown) {
+  for (Duration offset{}; offset < 6ms; offset += 500us) {
+    Failover story(3);
+    Cluster& cluster = story.cluster;
+    story.client.Send({"LPOP", "jobs"});
+    cluster.world().RunFor(offset);
+    for (const std::size_t backup : {1, 2}) {
+      cluster.machine(0).network().Cut(cluster.machine(backup).network());
+      cluster.machine(backup).network().Cut(cluster.machine(0).network());
+    }
+    cluster.machine(0).consensus().conditions().reachable = false;
+    cluster.world().RunFor(2s);
+    cluster.world().Heal();
+    EXPECT_EQ(story.client.Receive(), "a") << ToSeconds(offset);
+    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
+  }
+}
+
+TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
+  using replication::KeptResults;
+  sim::World world;
+  io::Runtime& runtime = world.AddMachine("host").runtime();
+  KeptResults::Budget budget;
+  KeptResults quiet(runtime, budget);
+  quiet.Take({{{.request = 1, .index = 1, .reply = Bytes(std::string("job"))}}}, 1);
+  std::list<KeptResults> loud;
+  const Bytes large(std::string(KeptResults::kMostReplyBytes, 'v'));
+  for (int database = 0; database < 100; ++database) {
+    loud.emplace_back(runtime, budget).Take({{{1, 1, large}, {2, 2, large}}}, 2);
+    ASSERT_LE(budget.used_bytes(), KeptResults::Budget::kMostBytes);
+  }
+  std::size_t kept_bytes = 0;
+  for (const KeptResults& results : loud) {
+    for (const LogIndex index : {1, 2}) {
+      const bool kept = results.Find(index, 0) != nullptr;
+      EXPECT_EQ(results.CompleteAfter(index - 1), kept);
+      kept_bytes += kept ? large.size() : 0;
+    }
+  }
+  EXPECT_LE(kept_bytes, KeptResults::Budget::kMostBytes);
+  EXPECT_NE(quiet.Find(1, 0), nullptr);
+  loud.pop_back();
+  world.RunFor(7s);
+  EXPECT_EQ(budget.used_bytes(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,110 @@
+#include "replication/kept_results.h"
+
+#include <algorithm>
+
+#include "replication/confirmations.h"
+#include "replication/timing.h"
+
+namespace neap::replication {
+namespace {
+
+// Nobody asks later than this.
+constexpr Duration kLife = kRequestLimit + kSilence;
+// So much is given up at once, so that not every write has to search for who has most.
+constexpr std::size_t kGivenUpBytes = 256 * kKiB;
+
+std::size_t MemoryOf(const WriteResult& result) {
+  constexpr std::size_t kOverheadBytes = 192;
+  return kOverheadBytes + result.reply.size();
+}
+
+}  // namespace
+
+void KeptResults::Budget::Enforce() {
+  while (used_bytes_ > kMostBytes) {
+    KeptResults& largest = *std::ranges::max_element(users_, {}, &KeptResults::memory_bytes_);
+    const std::size_t left_bytes =
+        largest.memory_bytes_ - std::min(largest.memory_bytes_ / 2, kGivenUpBytes);
+    while (largest.memory_bytes_ > left_bytes) largest.ForgetOldest();
+  }
+}
+
+void KeptResults::Take(std::optional<std::vector<WriteResult>> results, LogIndex last) {
+  if (!results) {
+    complete_after_ = last;
+    return;
+  }
+  for (WriteResult& result : *results) {
+    // A copy, or it would keep the whole message in memory.
+    result.reply = Bytes(std::string(result.reply.view()));
+    Keep(std::move(result));
+  }
+}
+
+void KeptResults::OnEntry(LogIndex index, const Entry& entry) {
+  if (!expected_ || !entry.has_writes() || entry.part == Part::kLeading) return;
+  expected_->index = index;
+  Keep(std::move(*expected_));
+  expected_.reset();
+}
+
+void KeptResults::TruncateAfter(LogIndex index) {
+  for (; !kept_.empty() && kept_.back().result.index > index; kept_.pop_back()) {
+    Release(kept_.back());
+  }
+  complete_after_ = std::min(complete_after_, index);
+}
+
+void KeptResults::Reset(LogIndex last) {
+  TruncateAfter(0);
+  complete_after_ = last;
+}
+
+std::optional<std::vector<WriteResult>> KeptResults::Between(LogIndex after, LogIndex last) const {
+  if (!CompleteAfter(after)) return std::nullopt;
+  std::vector<WriteResult> results;
+  for (auto next = FirstAfter(after); next != kept_.end() && next->result.index <= last; ++next) {
+    results.push_back(next->result);
+  }
+  return results;
+}
+
+const KeptResults::Kept* KeptResults::Find(std::uint64_t request, LogIndex after) const {
+  const auto found = std::find_if(FirstAfter(after), kept_.end(), [request](const Kept& kept) {
+    return kept.result.request == request;
+  });
+  return found == kept_.end() ? nullptr : &*found;
+}
+
+KeptResults::Queue::const_iterator KeptResults::FirstAfter(LogIndex index) const {
+  return std::ranges::partition_point(
+      kept_, [index](const Kept& kept) { return kept.result.index <= index; });
+}
+
+void KeptResults::Keep(WriteResult result) {
+  if (!is_linked()) budget_.users_.push_back(*this);
+  memory_bytes_ += MemoryOf(result);
+  budget_.used_bytes_ += MemoryOf(result);
+  kept_.push_back({std::move(result), ReadClocks(runtime_)});
+  budget_.Enforce();
+  if (!expiry_.pending()) Expire();
+}
+
+void KeptResults::Release(const Kept& kept) {
+  memory_bytes_ -= MemoryOf(kept.result);
+  budget_.used_bytes_ -= MemoryOf(kept.result);
+  if (memory_bytes_ == 0) unlink();
+}
+
+void KeptResults::ForgetOldest() {
+  complete_after_ = std::max(complete_after_, kept_.front().result.index);
+  Release(kept_.front());
+  kept_.pop_front();
+}
+
+void KeptResults::Expire() {
+  while (!kept_.empty() && runtime_.Now() - kept_.front().since.uptime >= kLife) ForgetOldest();
+  if (!kept_.empty()) expiry_.Set(kSilence, [this] { Expire(); });
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,95 @@
+// replication/kept_results.h: which forwarded requests the latest entries of a log came from, and
+// what their results were. With these a new primary can answer for the one that died.
+//
+// They travel with the entries, and are kept for a few seconds, only in memory. So they put nothing
+// on a disk that would have to be purged, and a replica that has restarted knows that it has none.
+#pragma once
+
+#include <boost/container/deque.hpp>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "clock/premise.h"
+#include "io/runtime.h"
+#include "replication/entries.h"
+
+namespace neap::replication {
+
+struct WriteResult {
+  std::uint64_t request = 0;  // Random, and never zero.
+  LogIndex index = 0;         // Of the entry that completes its writes.
+  Bytes reply;                // Empty if it is too large.
+  // If the reply rests on the time. See clock::Premise.
+  std::optional<Instant> right_until;
+};
+
+class KeptResults : public internal::Linked {
+ public:
+  static constexpr std::size_t kMostReplyBytes = kMiB;
+
+  struct Kept {
+    WriteResult result;
+    clock::Moment since;
+  };
+
+  // What all the replicas of a host keep. Past the limit, the one that has most gives way.
+  class Budget {
+   public:
+    static constexpr std::size_t kMostBytes = 32 * kMiB;
+
+    [[nodiscard]] std::size_t used_bytes() const { return used_bytes_; }
+
+   private:
+    friend class KeptResults;
+    void Enforce();
+
+    std::size_t used_bytes_ = 0;
+    internal::LinkedList<KeptResults> users_;  // Those that keep any.
+  };
+
+  KeptResults(io::Runtime& runtime, Budget& budget)
+      : runtime_(runtime), budget_(budget), expiry_(runtime) {}
+  KeptResults(const KeptResults&) = delete;
+  KeptResults& operator=(const KeptResults&) = delete;
+  ~KeptResults() { budget_.used_bytes_ -= memory_bytes_; }
+
+  // On a primary: the next writes to be logged are this request's.
+  void Expect(WriteResult result) { expected_ = std::move(result); }
+  // On a backup, for the entries that it has just logged, up to `last`.
+  void Take(std::optional<std::vector<WriteResult>> results, LogIndex last);
+
+  void OnEntry(LogIndex index, const Entry& entry);
+  void TruncateAfter(LogIndex index);
+  // The log has been loaded or replaced.
+  void Reset(LogIndex last);
+
+  // Whether it has the result of every entry after this one that had any.
+  [[nodiscard]] bool CompleteAfter(LogIndex index) const { return complete_after_ <= index; }
+  // Absent unless it has all of them.
+  [[nodiscard]] std::optional<std::vector<WriteResult>> Between(LogIndex after,
+                                                                LogIndex last) const;
+  // Among those of the entries after that one. Null if there is none.
+  [[nodiscard]] const Kept* Find(std::uint64_t request, LogIndex after) const;
+
+ private:
+  using Queue = boost::container::deque<Kept>;  // It allocates nothing until used.
+
+  [[nodiscard]] Queue::const_iterator FirstAfter(LogIndex index) const;
+  void Keep(WriteResult result);
+  void Release(const Kept& kept);
+  void ForgetOldest();
+  void Expire();
+
+  io::Runtime& runtime_;
+  Budget& budget_;
+  std::optional<WriteResult> expected_;
+  Queue kept_;  // In the log's order.
+  std::size_t memory_bytes_ = 0;
+  LogIndex complete_after_ = 0;
+  io::Timer expiry_;
+};
+
+}  // namespace neap::replication
