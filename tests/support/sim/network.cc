@@ -66,6 +66,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void Later(Duration delay, std::function<void(Socket&)> action);
   void Join(const Fabric::Port& port);
   void Send(Bytes bytes, std::string why_closed = {});
+  void Trickle(const Bytes& bytes, double bytes_per_s);
   void Enqueue(Segment segment);
   void Receive();
   Bytes TakeArrived();
@@ -87,6 +88,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   std::vector<Bytes> before_joining_;
   std::deque<Segment> inbound_;
   std::size_t inbound_bytes_ = 0;
+  Duration trickling_until_{};
 };
 
 class Network::Stream final : public io::Stream {
@@ -204,6 +206,9 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
     return;
   }
   if (peer_->broken_) return;
+  const double narrow =
+      std::max(home_.conditions_.narrow_bytes_per_s, peer_->home_.conditions_.narrow_bytes_per_s);
+  if (narrow > 0 && !bytes.empty()) return Trickle(bytes, narrow);
   Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
   ++packets_.sent;
   if (const double chance =
@@ -213,6 +218,16 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
     on_the_wire += kResending.Draw(timeline().random());
   }
   peer_->Enqueue({timeline().now() + Lag() + on_the_wire, std::move(bytes), std::move(why_closed)});
+}
+
+void Network::Socket::Trickle(const Bytes& bytes, double bytes_per_s) {
+  for (std::size_t at = 0; at < bytes.size(); at += 4 * kKiB) {
+    const std::string_view piece = bytes.view().substr(at, 4 * kKiB);
+    ++packets_.sent;
+    trickling_until_ = std::max(trickling_until_, timeline().now()) +
+                       Scale(1s, static_cast<double>(piece.size()) / bytes_per_s);
+    peer_->Enqueue({trickling_until_ + Lag(), bytes.Share(piece), {}});
+  }
 }
 
 void Network::Socket::Enqueue(Segment segment) {
