@@ -1,8 +1,19 @@
 #include "catalog/incarnation.h"
 
 #include "base/rare.h"
+#include "catalog/layout.h"
 
 namespace neap::catalog {
+
+io::Consensus::Item Appoint(Config& config, const Start& start) {
+  config.appointed = {config.epoch, start.series, start.number};
+  return {layout::kStarts + config.primary, layout::ToValue(start)};
+}
+
+bool Incarnation::AppointedIn(const Config& config) const {
+  return own_ && !over_ &&
+         config.appointed == Appointment{config.epoch, own_->series, own_->number};
+}
 
 Task<Result<>> Incarnation::Begin(std::optional<Start> previous, Tenure own, Tenures earlier) {
   moved_ = moved_ || (previous && !previous->peer.empty() && previous->peer != own.start.peer);

@@ -12,6 +12,10 @@
 
 namespace neap::catalog {
 
+// Gives a new epoch to that start of its primary, which can then lead it without the catalog. The
+// swap that begins the epoch must have the condition that is returned.
+[[nodiscard]] io::Consensus::Item Appoint(Config& config, const Start& start);
+
 class Incarnation {
  public:
   Incarnation(io::Runtime& runtime, Catalog& catalog, NodeName host)
@@ -24,6 +28,10 @@ class Incarnation {
   Task<Result<>> PutBack();
   // Notes that this start has stopped serving, by taking its address out of the note.
   Task<Result<>> End();
+  // Absent until it has begun.
+  [[nodiscard]] const std::optional<Start>& own() const { return own_; }
+  // Whether the configuration shows that this was the latest start when its epoch began.
+  [[nodiscard]] bool AppointedIn(const Config& config) const;
   // It has said that it has stopped, or has found a later start.
   [[nodiscard]] bool over() const { return over_; }
   // The start before was at another address, so nothing shows that it has stopped.

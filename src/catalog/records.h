@@ -17,12 +17,25 @@
 
 namespace neap::catalog {
 
+// The start of its primary that was the latest when an epoch began. See incarnation.h.
+struct Appointment {
+  std::uint64_t epoch = 0;
+  std::uint64_t series = 0;
+  std::uint64_t number = 0;
+
+  bool operator==(const Appointment&) const = default;
+};
+
 // Changed only by the database's replicas.
 struct Config {
   std::uint64_t epoch = 0;  // Each has one primary, which leads it once. Zero: never led.
   NodeName primary;
   // Each has every committed entry, unless its disk has failed it. Empty until the first commit.
   std::vector<NodeName> in_sync;
+
+  static constexpr std::size_t kFieldsInV4 = 3;
+
+  std::optional<Appointment> appointed;  // By the last handover.
 
   bool operator==(const Config&) const = default;
 };

@@ -1,5 +1,6 @@
 #include "catalog/sidelines.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "catalog/layout.h"
@@ -14,7 +15,21 @@ struct Place {
 
 }  // namespace
 
-Task<Result<bool>> Sidelines::Take(std::size_t places) {
+std::size_t Sidelines::PlacesNeeded(const std::vector<NodeName>& aside, const Zones& zones) {
+  std::map<std::string, std::size_t> aside_in;
+  for (const NodeName& host : aside) {
+    const auto found = zones.find(host);
+    if (found != zones.end() && !found->second.empty()) ++aside_in[found->second];
+  }
+  std::size_t sharing = 1;
+  for (const auto& [zone, count] : aside_in) {
+    const std::size_t hosts = std::ranges::count(zones, zone, &Zones::value_type::second);
+    if (2 * hosts < zones.size()) sharing = std::max(sharing, count);
+  }
+  return aside.size() + 1 - sharing;
+}
+
+Task<Result<bool>> Sidelines::Take(std::size_t places, Zones zones) {
   NEAP_CO_LET(io::Consensus::Value stored, co_await consensus_.Get(layout::kSidelines));
   while (true) {
     std::vector<Place> taken;
@@ -26,7 +41,9 @@ Task<Result<bool>> Sidelines::Take(std::size_t places) {
     const std::size_t freed = std::erase_if(taken, [&](const Place& place) {
       return place.host == host_ || std::chrono::abs(now - place.renewed) > kTerm;
     });
-    const bool room = taken.size() < places;
+    std::vector<NodeName> aside{host_};
+    for (const Place& place : taken) aside.push_back(place.host);
+    const bool room = PlacesNeeded(aside, zones) <= places;
     if (!room && freed == 0) co_return false;
     if (room) taken.push_back({host_, now});
     std::vector<io::Consensus::Item> change{{layout::kSidelines, layout::ToValue(taken)}};

@@ -1,7 +1,12 @@
 // catalog/sidelines.h: the hosts that have stepped aside for being slow, of which there may be few.
 //
-// Each costs its databases a copy. If much of the fleet is slow, that price is too high.
+// Each costs its databases a copy. If much of the fleet is slow, that price is too high. But no
+// database has two copies in one zone of three, so the hosts of one zone may share a place.
 #pragma once
+
+#include <map>
+#include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "io/consensus.h"
@@ -17,11 +22,18 @@ class Sidelines {
   // A tenth of the hosts, rounded up.
   [[nodiscard]] static std::size_t PlacesFor(std::size_t hosts) { return (hosts + 9) / 10; }
 
+  // Of every host. One that has no zone has an empty one.
+  using Zones = std::map<NodeName, std::string>;
+  // Each needs its own, except in the zone that has most of them, if under half of all hosts are
+  // there.
+  [[nodiscard]] static std::size_t PlacesNeeded(const std::vector<NodeName>& aside,
+                                                const Zones& zones);
+
   Sidelines(io::Runtime& runtime, io::Consensus& consensus, NodeName host)
       : runtime_(runtime), consensus_(consensus), host_(std::move(host)) {}
 
   // Takes a place, or renews it. False if others have them all.
-  Task<Result<bool>> Take(std::size_t places);
+  Task<Result<bool>> Take(std::size_t places, Zones zones = {});
   Task<Result<>> Leave();
 
  private:

@@ -17,19 +17,15 @@ namespace {
 constexpr Duration kLeastPause = 50ms;
 constexpr Duration kMostPause = 150ms;
 constexpr Duration kIdlePause = 1s;
-constexpr Duration kTryDiskPause = 300ms;
+constexpr Duration kTryDiskGap = 400ms;
+constexpr Duration kDiskDoubtedFor = 10s;
 constexpr Duration kAskPause = 50ms;
 // After a slow answer, or losses. At the usual pace, a link that loses one packet in five often
 // seems sound.
 constexpr Duration kDoubtfulAskPause = 15ms;
-constexpr Duration kAskLimit = 2s;
 constexpr Duration kWantedFor = 3s;
-// What a peer said outlasts a link that is dropped and dialled anew.
-constexpr Duration kWordLasts = 3s;
 constexpr std::size_t kMostPeers = 4;
 
-// Less is within what a busy machine does by itself, and not worth a copy.
-constexpr Duration kLeastDrag = 40ms;
 constexpr int kTimesItsPeers = 4;
 // Peers that slow down at the same moment have said so by then.
 constexpr Duration kConfirmation = 1s;
@@ -38,8 +34,6 @@ constexpr Duration kConfirmation = 1s;
 // a loop is this late, its host and the peers that it asks each compute a little in every lap.
 constexpr Duration kStrain = kLeastDrag / 2;
 constexpr Duration kTrialWork = 10ms;
-// What is timed on a loop may wait for the end of one turn, and for its place in the next.
-constexpr int kTurnsWaited = 2;
 // TCP waits 200 ms to send again. No loop is held up for this long without its gauge seeing it.
 constexpr Duration kLeastStall = kMostPause;
 // Stalls this long are too few to fill a gauge, and yet each holds up every write and drops links.
@@ -51,8 +45,6 @@ constexpr Duration kLongStallsWithin = 15s;
 // until the host has recovered.
 constexpr Duration kResendDrag = 200ms;
 constexpr Duration kStallMemory = 15s;
-// A disk or a link that carries this much is not slow, however long its queue.
-constexpr double kFairBytesPerSecond = 20 * kMiB;
 
 // It must walk well for this long to come back, and twice as long after each relapse.
 constexpr Duration kFirstProbation = 5s;
@@ -62,18 +54,12 @@ constexpr Duration kForgiveness = 10min;
 constexpr Duration kRenewPlace = catalog::Sidelines::kTerm / 3;
 constexpr Duration kAskForPlace = 2s;
 
-Duration Beyond(Duration taken, Duration excused) { return std::max(taken - excused, 0us); }
-
 io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
   // A peer's figures must not be able to overflow the gauge.
   const auto sane = [](std::int64_t count) {
     return std::clamp<std::int64_t>(count, 0, UINT32_MAX);
   };
   return {std::max(out.sent, sane(in.sent)), out.lost + sane(in.lost)};
-}
-
-Duration TimeToCarry(std::uint64_t bytes) {
-  return Scale(1s, static_cast<double>(bytes) / kFairBytesPerSecond);
 }
 
 }  // namespace
@@ -83,6 +69,7 @@ void Gait::Start(rpc::Handlers& handlers) {
     const Uptime until = context_.runtime.Now() + kWantedFor;
     if (ask.busy || ask.strained) wanted_until_ = until;
     if (ask.strained) trial_until_ = until;
+    backlogs_.OnBlamed(ask.backlog);
     const Duration resending = SeveralLinksLose(&LossGauge::some) ? kResendDrag : 0us;
     co_return AskDrag::Reply{std::max({total_.worst(), LossDrag(stalls_.worst()), resending}),
                              Lateness(), lateness_.worst(), link.packets()};
@@ -97,7 +84,8 @@ bool Gait::TenantsActive() const {
 }
 
 bool Gait::Measuring() const {
-  return slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_;
+  return slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_ ||
+         std::ranges::any_of(disks_, [this](const Disk& disk) { return InDoubt(disk); });
 }
 
 Task<> Gait::Run() {
@@ -106,9 +94,11 @@ Task<> Gait::Run() {
       co_await SampleProcessor();
       for (const replication::Context& folder : replicas_.contexts()) SampleDisk(folder);
       ChoosePeers();
+      backlogs_.Sample(Lateness(), total_.worst() >= kLeastDrag);
       Judge();
     } else {
       total_ = stalls_ = {};
+      backlogs_.Stop();
       co_await io::Sleep(context_.runtime, kIdlePause);
     }
   }
@@ -132,34 +122,56 @@ void Gait::SampleDisk(const replication::Context& folder) {
   const Histogram& all = folder.log.sync_times().all;
   const std::uint64_t total = std::reduce(all.counts.begin(), all.counts.end());
   const auto syncs = static_cast<std::int64_t>(total - std::exchange(disk.syncs, total));
+  const Uptime now = context_.runtime.Now();
   if (syncs == 0) {
-    const bool unused = slow_ && disk.lame && !folder.failure && replicas_.In(folder).empty();
-    if (unused && disk.trying.empty()) disk.trying.Spawn(TryDisk(folder));
+    if (!InDoubt(disk) || folder.failure) return;
+    // A commit that is as slow as the last need not be waited out.
+    const Duration waited = folder.log.stalled_for();
+    if (waited >= kTryDiskGap) {
+      const auto bytes = static_cast<double>(folder.logged_bytes - disk.logged_bytes);
+      disk.commits.Add(now, std::min(Beyond(waited, TimeToCarry(bytes)), disk.commits.worst()),
+                       false);
+    }
+    if (waited == 0us && disk.trying.empty()) disk.trying.Spawn(TryDisk(folder));
     return;
   }
   const Duration taken = all.sum - std::exchange(disk.syncing, all.sum);
-  const std::uint64_t bytes =
-      folder.logged_bytes - std::exchange(disk.logged_bytes, folder.logged_bytes);
-  disk.commits.Add(context_.runtime.Now(), Beyond(taken, TimeToCarry(bytes)) / syncs, !slow_);
+  const auto bytes = static_cast<double>(folder.logged_bytes -
+                                         std::exchange(disk.logged_bytes, folder.logged_bytes));
+  const Duration sample = Beyond(taken, TimeToCarry(bytes)) / syncs;
+  disk.commits.AddSerial(now, sample, !slow_);
+  const bool doubtful = sample >= disk.commits.usual() + kLeastDrag + (kTurnsWaited * Lateness());
+  disk.doubted_until = doubtful ? now + kDiskDoubtedFor : now;
 }
 
-// With its replicas replaced it has no commits to time, which is no sign that it has recovered.
+// With few commits or none to time, it can be called neither slow nor well without being tried.
+bool Gait::InDoubt(const Disk& disk) const {
+  const Duration slow = disk.commits.usual() + kLeastDrag;
+  if (slow_) return disk.commits.worst() >= slow;
+  return context_.runtime.Now() < disk.doubted_until && disk.commits.recent() >= slow;
+}
+
 Task<> Gait::TryDisk(const replication::Context& folder) {
   io::Runtime& runtime = context_.runtime;
   io::Disk& disk = folder.files.errands().disk();
+  Disk& tried = disks_[folder.folder];
   const std::string path = fmt::format("files/probe-2{}", files::kPartSuffix);
   if (const auto file = co_await disk.Create(path)) {
     // Like a commit, the write that counts changes blocks that the file has already.
     const Bytes page(std::string(4 * kKiB, '\0'));
     std::ignore = co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit);
-    const Uptime began = runtime.Now();
-    if (co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit)) {
-      disks_[folder.folder].commits.Add(runtime.Now(), runtime.Now() - began, false);
+    while (InDoubt(tried) && !folder.failure) {
+      const Uptime began = runtime.Now();
+      if (folder.log.stalled_for() == 0us) {
+        if (!co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit)) break;
+        tried.commits.AddSerial(runtime.Now(), runtime.Now() - began, false);
+      }
+      co_await io::Sleep(runtime, Beyond(kTryDiskGap, runtime.Now() - began));
     }
   }
   std::ignore = co_await files::RemoveIfThere(disk, path);
   std::ignore = co_await disk.SyncFolder("files");
-  co_await io::Sleep(runtime, kTryDiskPause);
+  co_await io::Sleep(runtime, kTryDiskGap);
 }
 
 // A few of those that it shares databases with, and the same ones for as long as it does. A slow
@@ -197,7 +209,7 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     if (link->channel() == nullptr) continue;
     const Uptime asked = runtime.Now();
     const AskDrag ask{TenantsActive(), Strained()};
-    const Result<AskDrag::Reply> reply = co_await link->channel()->Call(ask, kAskLimit);
+    const Result<AskDrag::Reply> reply = co_await link->channel()->Call(ask, AskDrag::kLimit);
     if (!reply) {
       // The worst trips are those that get their link dropped.
       if (runtime.Now() - asked >= kLeastStall) NoteTrip(peer, runtime.Now() - asked);
@@ -206,7 +218,8 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     peer.said = *reply;
     peer.heard = runtime.Now();
     if (link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
-    const Duration queued = TimeToCarry(link->carried_bytes() - carried_before);
+    const Duration queued =
+        TimeToCarry(static_cast<double>(link->carried_bytes() - carried_before));
     if (link->channel() != nullptr)
       peer.losses.Add(runtime.Now(), BothWays(link->channel()->packets(), reply->packets));
     NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
@@ -226,7 +239,7 @@ void Gait::NoteTrip(Peer& peer, Duration trip) {
     peer.stalled_before = std::exchange(peer.stalled_last, context_.runtime.Now());
   }
   if (LossDrag(excess(peer, trip)) >= kLeastDrag) stalled_last_ = context_.runtime.Now();
-  peer.round_trip.Add(context_.runtime.Now(), trip, !slow_);
+  peer.round_trip.AddSerial(context_.runtime.Now(), trip, !slow_);
   stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow_);
 }
 
@@ -262,6 +275,7 @@ Gait::Drag Gait::OwnDrag() const {
       *std::ranges::max_element(disks_, {}, [this](const Disk& disk) { return DragOf(disk); });
   Drag drag{.disk = DragOf(slowest),
             .processor = processor_.Excess(now).value_or(0us),
+            .network = backlogs_.drag(),
             .usual = slowest.commits.usual()};
   // One slow link may be the peer's fault. What all of them have in common is this host's.
   std::vector<std::pair<Duration, Duration>> links;
@@ -273,7 +287,7 @@ Gait::Drag Gait::OwnDrag() const {
   }
   if (links.size() < 2) return drag;
   const auto [excess, usual] = std::ranges::min(links);
-  drag.network = std::max(excess, LossDrag(stalls_.Excess(now).value_or(0us)));
+  drag.network = std::max({drag.network, excess, LossDrag(stalls_.Excess(now).value_or(0us))});
   const auto keeps_stalling = [now](const auto& peer) {
     return peer.second.stalled_before && now - *peer.second.stalled_before < kLongStallsWithin;
   };
@@ -281,7 +295,7 @@ Gait::Drag Gait::OwnDrag() const {
     drag.network = std::max(drag.network, kLongStall);
   if (stalled_last_ && SeveralLinksLose(slow_ ? &LossGauge::some : &LossGauge::steady))
     drag.network = std::max(drag.network, kResendDrag);
-  drag.usual += usual;
+  drag.usual += Beyond(usual, backlogs_.drag());  // A queue may have come with the first tenant.
   return drag;
 }
 
@@ -290,6 +304,22 @@ bool Gait::MostPeersAreUnder(Duration drag) const {
     return peer.second.said && peer.second.said->drag < drag;
   });
   return under >= 2 && 2 * under > peers_.size();
+}
+
+// It is no sign of recovery that links have become too slow to bring any answer, or are idle
+// because it has fallen too far behind to follow the log.
+bool Gait::NetworkInDoubt() const {
+  const auto heard = [](const auto& peer) { return peer.second.said.has_value(); };
+  const auto quick = [](const auto& peer) {
+    const Gauge& trip = peer.second.round_trip;
+    return peer.second.said && trip.recent() < trip.usual() + kLeastDrag;
+  };
+  const auto awaits_snapshot = [](const auto& entry) {
+    return entry.second->backup() != nullptr && !entry.second->backup()->matched();
+  };
+  if (!by_network_ || peers_.empty()) return false;
+  return (std::ranges::count_if(peers_, heard) < 2 && std::ranges::none_of(peers_, quick)) ||
+         std::ranges::any_of(replicas_.all(), awaits_snapshot);
 }
 
 void Gait::Judge() {
@@ -301,6 +331,7 @@ void Gait::Judge() {
   if (dragging) dragged_last_ = now;
   if (!dragging || !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
     if (dragging || now - dragged_last_ > kConfirmation) limping_since_.reset();
+    if (slow_ && NetworkInDoubt()) limped_last_ = now;
     if (!slow_ || now - limped_last_ < probation_) return;
     spdlog::info("this host is as fast as its peers again");
     slow_ = false;
@@ -321,7 +352,9 @@ void Gait::Judge() {
     disk.lame = most != drag.disk || 2 * DragOf(disk) >= most;
     if (disks_.size() > 1 && DragOf(disk) == most) cause_ += " in " + folder.path;
   }
-  SetAside(aside_);
+  by_network_ = drag.network >= kLeastDrag;
+  grave_ = (slow_ && grave_) || drag.total() >= replication::kSilence;
+  SetAside(aside_ || grave_);
   const Uptime limped_before = std::exchange(limped_last_, now);
   if (standing_aside_.empty()) standing_aside_.Spawn(StandAside());
   if (std::exchange(slow_, true)) return;
@@ -332,12 +365,14 @@ void Gait::Judge() {
 // Without the catalog it stays where it is, as its databases must too.
 Task<> Gait::StandAside() {
   while (slow_) {
-    const auto hosts = std::ranges::count_if(context_.directory.nodes(), [](const auto& node) {
-      return node.second.role == catalog::Role::kHost;
-    });
-    const Result<bool> placed = co_await sidelines_.Take(catalog::Sidelines::PlacesFor(hosts));
+    catalog::Sidelines::Zones zones;
+    for (const auto& [name, node] : context_.directory.nodes()) {
+      if (node.role == catalog::Role::kHost) zones[name] = node.zone;
+    }
+    const std::size_t places = catalog::Sidelines::PlacesFor(zones.size());
+    const Result<bool> placed = co_await sidelines_.Take(places, std::move(zones));
     if (!slow_) break;
-    if (placed) SetAside(*placed);
+    if (placed) SetAside(*placed || grave_);
     if (placed == false) Rare<"host: too many had stepped aside">();
     co_await io::WaitAtMost(context_.runtime, placed == true ? kRenewPlace : kAskForPlace,
                             recovered_);

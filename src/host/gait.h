@@ -14,25 +14,12 @@
 #include <string>
 
 #include "catalog/sidelines.h"
+#include "host/backlogs.h"
+#include "host/drag.h"
 #include "host/gauge.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
-
-struct AskDrag {
-  static constexpr rpc::Type kType = 82;
-  struct Reply {
-    static constexpr bool kAdvisory = true;
-
-    Duration
-        drag{};  // The most of the last few seconds, since that from lost packets comes and goes.
-    Duration lateness{};  // Of its loop.
-    Duration worst_lateness{};
-    io::Stream::Packets packets;  // On this link, since only a sender can count its losses.
-  };
-  bool busy = false;      // The caller has tenants, so the callee should keep measuring.
-  bool strained = false;  // The caller's loop is late, so both should try their processors.
-};
 
 class Gait {
  public:
@@ -64,6 +51,7 @@ class Gait {
     std::uint64_t syncs = 0;
     Duration syncing{};
     std::uint64_t logged_bytes = 0;
+    Uptime doubted_until{};  // After a slow commit.
     Scope trying;
   };
   struct Drag {
@@ -80,6 +68,8 @@ class Gait {
   [[nodiscard]] Duration Lateness() const;
   [[nodiscard]] bool Strained() const;
   [[nodiscard]] Duration DragOf(const Disk& disk) const;
+  [[nodiscard]] bool InDoubt(const Disk& disk) const;
+  [[nodiscard]] bool NetworkInDoubt() const;
   [[nodiscard]] Duration LossDrag(Duration stall) const;
   [[nodiscard]] bool SeveralLinksLose(bool (LossGauge::*how)() const) const;
   [[nodiscard]] Drag OwnDrag() const;
@@ -106,12 +96,16 @@ class Gait {
   Gauge stalls_;    // Of whichever link, if another has had one too.
   Gauge total_;
   std::map<NodeName, Peer> peers_;
+  Backlogs backlogs_{context_};
   std::optional<Uptime> stalled_last_;  // Any one link.
   Uptime wanted_until_{};
   Uptime trial_until_{};
 
   bool slow_ = false;
   bool aside_ = false;
+  bool by_network_ = false;
+  // It has been as bad as silent, which gets a host evicted however many others have been.
+  bool grave_ = false;
   std::optional<Uptime> limping_since_;
   Uptime dragged_last_{};
   Uptime limped_last_{};

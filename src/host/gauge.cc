@@ -20,15 +20,26 @@ constexpr Duration kLongestHiccup = 1s;
 }  // namespace
 
 void Gauge::Add(Uptime now, Duration sample, bool learn) {
-  if (spells_.empty() || now - spells_.back().began >= kSpell) {
-    if (const std::optional<Duration> level = Level(now)) {
-      const Duration usual = usual_.value_or(*level);
-      usual_ = std::min(*level, learn ? usual + ((*level - usual) / (kHabit / kSpell)) : usual);
-    }
-    if (spells_.size() == kSpells) spells_.pop_front();
-    spells_.push_back({now});
-  }
+  if (spells_.empty() || now - spells_.back().began >= kSpell) BeginSpell(now, learn);
   spells_.back().worst = std::max(spells_.back().worst, sample);
+}
+
+// Two long samples are then enough, but never one.
+void Gauge::AddSerial(Uptime now, Duration sample, bool learn) {
+  Add(now, sample, learn);
+  if (sample < 2 * kSpell) return;
+  BeginSpell(now, learn);
+  Add(now, sample, learn);
+}
+
+void Gauge::BeginSpell(Uptime now, bool learn) {
+  if (spells_.size() == kSpells) {
+    const Duration level = Median();
+    const Duration usual = usual_.value_or(level);
+    usual_ = std::min(level, learn ? usual + ((level - usual) / (kHabit / kSpell)) : usual);
+    spells_.pop_front();
+  }
+  spells_.push_back({now});
 }
 
 Duration Gauge::WorstOf(std::size_t spells) const {
@@ -41,6 +52,10 @@ Duration Gauge::WorstOf(std::size_t spells) const {
 
 std::optional<Duration> Gauge::Level(Uptime now) const {
   if (spells_.size() < kSpells || now - spells_[kSpells / 2].began > kStale) return std::nullopt;
+  return Median();
+}
+
+Duration Gauge::Median() const {
   std::array<Duration, kSpells> worsts{};
   std::ranges::transform(spells_, worsts.begin(), &Spell::worst);
   std::ranges::nth_element(worsts, worsts.begin() + (kSpells / 2));

@@ -13,9 +13,13 @@ class Gauge {
  public:
   // `learn` says whether a rise may become the usual.
   void Add(Uptime now, Duration sample, bool learn);
+  // For samples that are taken one after another, so that the longer they are, the fewer.
+  void AddSerial(Uptime now, Duration sample, bool learn);
 
-  // By how much it has been slower than usual for most of the last few seconds. One hiccup, however
-  // long, adds nothing. Absent without enough recent samples.
+  // How long it has taken for most of the last few seconds. One hiccup, however long, adds nothing.
+  // Absent without enough recent samples.
+  [[nodiscard]] std::optional<Duration> Level(Uptime now) const;
+  // By how much that is longer than usual.
   [[nodiscard]] std::optional<Duration> Excess(Uptime now) const;
   // The worst sample of the last few seconds, or half second, in which there were any.
   [[nodiscard]] Duration worst() const { return WorstOf(spells_.size()); }
@@ -28,8 +32,9 @@ class Gauge {
     Duration worst{};
   };
 
+  void BeginSpell(Uptime now, bool learn);
   [[nodiscard]] Duration WorstOf(std::size_t spells) const;
-  [[nodiscard]] std::optional<Duration> Level(Uptime now) const;
+  [[nodiscard]] Duration Median() const;
 
   std::deque<Spell> spells_;
   std::optional<Duration> usual_;

@@ -13,6 +13,8 @@ class Backup {
       : store_(store), session_(session), target_(target) {}
 
   [[nodiscard]] Session& session() const { return session_; }
+  // Whether the primary has begun to send it entries, which may have to wait for a snapshot.
+  [[nodiscard]] bool matched() const { return matched_; }
 
   // Fails, with nothing changed, if it does not fit the log.
   Result<> OnAppend(Append append);

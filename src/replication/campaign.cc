@@ -261,12 +261,15 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
   co_return {};
 }
 
-// The record names a host, of which two starts may be running. One that is the latest after the
-// epoch began has missed nothing that was acknowledged under its name, and any later one will find
-// the epoch in its first record, and count it as spent.
+// The record names a host, of which two starts may be running. One that is the latest once the
+// epoch has begun has missed nothing that was acknowledged under its name, and any later one will
+// find the epoch in its first record, and count it as spent.
 Task<> Replica::Vet() {
   const std::uint64_t epoch = record().config.epoch;
-  (co_await context_.incarnation.Confirm() ? vetted_epoch_ : spent_epoch_) = epoch;
+  catalog::Incarnation& start = context_.incarnation;
+  bool latest = start.AppointedIn(record().config);
+  if (!latest) latest = co_await start.Confirm();
+  (latest ? vetted_epoch_ : spent_epoch_) = epoch;
 }
 
 Task<> Replica::TakeOffice() {

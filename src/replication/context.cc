@@ -31,9 +31,11 @@ Duration Context::stalled_for() const {
 
 bool Context::stalled() const { return failure || stalled_for() >= kLogStall; }
 
-Task<Result<catalog::Database>> Context::Swap(catalog::Database current, catalog::Database next) {
+Task<Result<catalog::Database>> Context::Swap(catalog::Database current, catalog::Database next,
+                                              std::vector<io::Consensus::Item> conditions) {
   if (commons.wound_back.empty()) {
-    NEAP_CO_LET(auto swapped, co_await catalog.Swap(current, std::move(next)));
+    NEAP_CO_LET(auto swapped,
+                co_await catalog.Swap(current, std::move(next), std::move(conditions)));
     if (swapped.record.version >= current.version) co_return std::move(swapped.record);
     commons.wound_back.insert(current.id);
   }

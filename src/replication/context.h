@@ -123,7 +123,8 @@ struct Context : Services, Storage {
   }
 
   // One compare-and-swap. Returns the record as it then is, whether or not that applied.
-  Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next);
+  Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next,
+                                       std::vector<io::Consensus::Item> conditions = {});
 
   Commons& commons;
   const Uptime started = commons.started;

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kAppendBytes = 256 * kKiB;
 constexpr std::size_t kLinkBytes = kMiB;
 constexpr Duration kLinkFullPause = 1ms;
+constexpr Duration kArrearsPause = 250ms;
 
 // A snapshot goes over a connection that may have died unnoticed while idle, and the database may
 // be down meanwhile. So it gets little time at first, and more if it is large or has timed out.
@@ -30,7 +31,8 @@ Follower::Follower(Context& context, const Store& store, Leader& leader, NodeNam
       name_(std::move(name)),
       link_(context.links.To(name_)),
       since_(context.runtime.Now()),
-      resume_(context.runtime) {
+      resume_(context.runtime),
+      reminder_(context.runtime) {
   link_->Watch(*this);
   scope_.Spawn(Run());
 }
@@ -46,6 +48,23 @@ bool Follower::failing() const {
 
 Duration Follower::KeptUpFor() const {
   return caught_up_ ? context_.runtime.Now() - *caught_up_ : Duration::zero();
+}
+
+void Follower::CompareWith(LogIndex ahead) {
+  if (!attached_) return;
+  arrears_.Note(context_.runtime.Now(), held(), ahead);
+  WatchArrears();
+}
+
+// Once writes wait for it, there are no more acknowledgements to prompt a look.
+void Follower::WatchArrears() {
+  if (!arrears_.owing() || reminder_.pending()) return;
+  reminder_.Set(kArrearsPause, [this] {
+    WatchArrears();
+    if (!late()) return;
+    if (caught_up_) caught_up_ = context_.runtime.Now();
+    leader_.OnFollowerChanged();
+  });
 }
 
 Task<> Follower::Run() {

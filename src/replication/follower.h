@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/arrears.h"
 #include "replication/store.h"
 #include "replication/timing.h"
 
@@ -39,12 +40,17 @@ class Follower final : Link::Watcher {
   [[nodiscard]] bool sound() const { return attached_ && ack_.sound; }
   // When sound() last changed.
   [[nodiscard]] Uptime since() const { return since_; }
-  // How long ago it first became sound, since it last attached. One that is not in sync gets an
-  // edit before its files, so it is unsound for a moment after every flush, through no fault of its
-  // own.
+  // How long ago it first became sound, since it last attached or was late. One that is not in sync
+  // gets an edit before its files, so it is unsound for a moment after every flush, through no
+  // fault of its own.
   [[nodiscard]] Duration KeptUpFor() const;
   // It has not been sound for so long that writes should stop waiting for it.
   [[nodiscard]] bool failing() const;
+  // See arrears.h.
+  [[nodiscard]] bool late() const { return arrears_.Late(context_.runtime.Now()); }
+  [[nodiscard]] bool late_for_long() const { return arrears_.LateForLong(context_.runtime.Now()); }
+  // Call after any follower's acknowledgement, with the last entry that other copies hold.
+  void CompareWith(LogIndex ahead);
 
   // Sends the entries and the commit that it lacks, as far as the link has room. See Append.
   void Send(std::vector<FileId> lost = {});
@@ -67,6 +73,7 @@ class Follower final : Link::Watcher {
   Task<Result<>> Attach();
   Task<Result<>> SendSnapshot();
   void Update(bool attached, const Ack& ack);
+  void WatchArrears();
 
   Context& context_;
   const Store& store_;
@@ -82,8 +89,10 @@ class Follower final : Link::Watcher {
   Uptime since_;
   std::optional<Uptime> caught_up_;
   bool expelled_ = false;  // And has stored no file since.
+  Arrears arrears_;
 
   io::Timer resume_;
+  io::Timer reminder_;
   Signal changed_;
   Scope scope_;
 };

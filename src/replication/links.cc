@@ -26,6 +26,11 @@ Instant LatestBy(const clock::Sample& sample, Uptime now) {
 
 Duration Link::lease() const { return std::clamp(kTripsPerLease * trip_, kShortLease, kLease); }
 
+Duration Link::Trip(Uptime now) const {
+  const Duration last = sample_.answered - sample_.asked;
+  return pings_.empty() ? last : std::max(last, now - pings_.front().sent);
+}
+
 void Link::Renew(Uptime now) {
   busy_until_ = now + kBusyFor;
   if (up_ && now - last_ping_ >= kRenewal) SendPing(now);
@@ -42,7 +47,7 @@ void Link::OnBeatWanted() {
 void Link::SendPing(Uptime now) {
   beat_.Clear();
   last_ping_ = now;
-  pings_.push_back({NumberBeat(), now + lease()});
+  pings_.push_back({NumberBeat(), now + lease(), now});
   channel_->Send(Ping{now, answered_, lease()});
 }
 
@@ -75,6 +80,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   renewed_.NotifyAll();
   // One hiccup lengthens no lease.
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
+  least_trip_ = std::min(now - pong.sent, up_ ? least_trip_ : Duration::max());
   answered_ = pong.answered;
   OnSample(ping.beat, {pong.sent, now, pong.clock});
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
@@ -231,7 +237,9 @@ void Links::Dial(const NodeName& peer, Link& link) {
 // Whether the peer takes another call tells a broken connection from a dead host.
 void Links::OnClosed(const NodeName& peer, Link& link) {
   const bool was_up = link.up_;
-  link.Drop(runtime_.Now());
+  // A peer that hears nothing hangs up, which must not start its second of silence again.
+  const bool missed_a_beat = link.silent_ticks_ > kTicksPerPing;
+  link.Drop(runtime_.Now() - (missed_a_beat ? link.silent_ticks_ * kTick : Duration::zero()));
   if (was_up) {
     link.hung_up_ = true;
     Dial(peer, link);

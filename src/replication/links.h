@@ -53,6 +53,9 @@ class Link final : public Confirmer {
   // When the last Pong came, and when it left by the peer's own count.
   [[nodiscard]] Uptime last_pong() const { return sample_.answered; }
   [[nodiscard]] std::optional<Uptime> answered() const { return answered_; }
+  // What the last heartbeat took, or one that is under way has taken, if that is longer.
+  [[nodiscard]] Duration Trip(Uptime now) const;
+  [[nodiscard]] Duration least_trip() const { return least_trip_; }
   // What the peer's clock reads, unless this host's have stood still since it last heard. That is
   // known only to within the time that a heartbeat took, and what this host's own count may have
   // drifted since. After a pause, that is much.
@@ -77,6 +80,7 @@ class Link final : public Confirmer {
   struct Unanswered {
     Beat beat = 0;
     Uptime lease_until;
+    Uptime sent;
   };
 
   void OnBeatWanted() override;
@@ -100,6 +104,7 @@ class Link final : public Confirmer {
   Uptime last_ping_{};
   Uptime busy_until_{};
   Duration trip_{};  // A moving mean.
+  Duration least_trip_{};
   Condition condition_;
   std::vector<Condition> more_;
   clock::Sample sample_;

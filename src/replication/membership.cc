@@ -18,6 +18,16 @@ namespace {
 // stands still, and only trying shows that a backup should take over.
 constexpr Duration kIdleEviction = 2s;
 
+// Whether it should leave the in-sync set, if that can spare it.
+bool BetterGone(const Follower& follower, Uptime now) {
+  if (follower.sound()) return follower.condition().leaving || follower.late_for_long();
+  // One that has just handed over may take seconds to catch up, or even to say which of its host's
+  // folders it is in.
+  const Link& link = follower.link();
+  return link.channel() != nullptr && follower.condition().slow &&
+         (follower.channel() != nullptr || link.Trip(now) >= kSilence);
+}
+
 }  // namespace
 
 Membership::Membership(Context& context, Store& store, Followers& followers, Leader& leader,
@@ -29,6 +39,13 @@ Membership::Membership(Context& context, Store& store, Followers& followers, Lea
       lease_over_(lease_over),
       families_(store.record().settings.all_families()) {
   scope_.Spawn(Run());
+}
+
+void Membership::OnAck() {
+  LogIndex ahead = store_.history().committed();
+  for (const Follower& follower : followers_) ahead = std::max(ahead, follower.held());
+  for (Follower& follower : followers_) follower.CompareWith(ahead);
+  if (!joining_.empty()) Wake();
 }
 
 Task<> Membership::Run() {
@@ -50,10 +67,12 @@ Task<> Membership::Step() {
   std::erase_if(joining_, [this](const auto& joiner) {
     Follower* const follower = followers_.Find(joiner.first);
     if (follower == nullptr || InSync(joiner.first)) return true;
-    follower->required = follower->sound();
+    follower->required = WorthWaitingFor(*follower);
+    if (!follower->required && follower->late()) PutOnProbation(joiner.first);
     return !follower->required;
   });
   leader_.OnRequiredChanged();
+  if (context_.condition.slow) AskHeirToDepose();
 
   const catalog::Database& record = store_.record();
   // An entry can be taken back only in a later epoch, by a replica that knows it to be uncommitted.
@@ -106,7 +125,10 @@ bool Membership::Settled(const Follower& follower) const {
   const auto rebuff = rebuffs_.find(follower.name());
   if (rebuff != rebuffs_.end() && context_.runtime.Now() < rebuff->second.until) return false;
   const bool fuller = follower.condition().disk_low && !context_.condition.disk_low;
-  return context_.runtime.Now() - follower.since() >= (fuller ? kLongestProbation : kHeirSettled);
+  // A host that is slow to answer may be about to step aside.
+  const Uptime now = context_.runtime.Now();
+  const Duration wait = follower.link().Trip(now) >= kTick ? kCatchUp : kHeirSettled;
+  return now - follower.since() >= (fuller ? kLongestProbation : wait);
 }
 
 bool Membership::Blocked() const {
@@ -126,14 +148,17 @@ bool Membership::Urgent() const {
          context_.runtime.Now() - lost->since() >= kIdleEviction;
 }
 
+bool Membership::WorthWaitingFor(const Follower& joiner) const {
+  return joiner.sound() && ((!joiner.condition().leaving && !joiner.late()) || Blocked());
+}
+
 bool Membership::Admissible(const Follower& follower) const {
   const Uptime now = context_.runtime.Now();
   // A joiner has granted no lease, so as primary it would not wait for an earlier one to end.
-  if (follower.required || !follower.sound() || now < lease_over_) return false;
+  if (follower.required || !WorthWaitingFor(follower) || now < lease_over_) return false;
   if (Blocked()) return true;
   const auto probation = probation_.find(follower.name());
-  return !follower.condition().leaving &&
-         (probation == probation_.end() || follower.KeptUpFor() >= probation->second.length);
+  return probation == probation_.end() || follower.KeptUpFor() >= probation->second.length;
 }
 
 // Whether nothing will need doing until something changes.
@@ -171,8 +196,8 @@ std::vector<NodeName> Membership::NextInSync() const {
   const bool all_wanted = std::ranges::all_of(
       record.wanted, [&](const NodeName& host) { return std::ranges::count(next, host) > 0; });
   for (const Follower& follower : followers_) {
-    const bool leaving = follower.sound() && follower.condition().leaving;
-    const bool spare = leaving || (all_wanted && !Wanted(follower.name()));
+    const bool spare =
+        BetterGone(follower, context_.runtime.Now()) || (all_wanted && !Wanted(follower.name()));
     if (spare && next.size() > Quorum(record)) std::erase(next, follower.name());
   }
   return next;
@@ -205,19 +230,21 @@ std::optional<NodeName> Membership::Heir() const {
   return heir;
 }
 
+template <class T>
+Task<Result<T>> Membership::FailOnceUrgent() {
+  do co_await changed_.Wait();
+  while (!Urgent());
+  co_return Fail(ErrorKind::kUnavailable, "another change must come first");
+}
+
 // Not for long at a time, since meanwhile another change may have become due.
 Task<> Membership::AwaitTurn() {
-  const auto once_urgent = [](Membership& self) -> Task<Result<Semaphore::Permit>> {
-    do co_await self.changed_.Wait();
-    while (!self.Urgent());
-    co_return nullptr;
-  };
   const auto acquire = [](Semaphore& changes) -> Task<Result<Semaphore::Permit>> {
     co_return co_await changes.Acquire();
   };
-  Result<Semaphore::Permit> permit =
-      co_await io::WithTimeout(context_.runtime, kCatalogPause,
-                               WhenEither(acquire(context_.commons.changes), once_urgent(*this)));
+  Result<Semaphore::Permit> permit = co_await io::WithTimeout(
+      context_.runtime, kCatalogPause,
+      WhenEither(acquire(context_.commons.changes), FailOnceUrgent<Semaphore::Permit>()));
   if (permit) turn_ = std::move(*permit);
 }
 
@@ -242,14 +269,13 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
   // One that could not store a file is back, and looks sound, before the catalog has answered.
   std::set<NodeName> failed;
   for (const Follower& follower : followers_) {
-    if (follower.failing()) failed.insert(follower.name());
+    if (follower.failing() || follower.late()) failed.insert(follower.name());
   }
   co_await Propose(std::move(next));
   if (before.in_sync.empty() || before == store_.record().config) co_return;
 
   spdlog::info("{}: in sync are {}", store_.record().name,
                fmt::join(store_.record().config.in_sync, ", "));
-  const Uptime now = context_.runtime.Now();
   for (const Follower& follower : followers_) {
     const bool was_in_sync = std::ranges::count(before.in_sync, follower.name()) > 0;
     if (!was_in_sync && InSync(follower.name())) {
@@ -259,21 +285,39 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
                (failed.contains(follower.name()) || !follower.sound())) {
       Rare<"replication: a backup was evicted">();
       ++context_.counters.evictions;
-      Probation& probation = probation_[follower.name()];
-      if (now - probation.evicted > kForgiveness) probation.length = {};
-      probation = {std::clamp(2 * probation.length, kFirstProbation, kLongestProbation), now};
+      PutOnProbation(follower.name());
     }
+  }
+}
+
+void Membership::PutOnProbation(const NodeName& host) {
+  const Uptime now = context_.runtime.Now();
+  Probation& probation = probation_[host];
+  if (now - probation.evicted > kForgiveness) probation.length = {};
+  probation = {std::clamp(2 * probation.length, kFirstProbation, kLongestProbation), now};
+}
+
+// If each step of a handover would take a second or more, while requests fail.
+void Membership::AskHeirToDepose() {
+  const std::optional<NodeName> name = Heir();
+  if (!name) return;
+  const Follower& heir = *followers_.Find(*name);
+  if (std::max(heir.link().Trip(context_.runtime.Now()), context_.log.stalled_for()) >= kSilence) {
+    heir.channel()->Send(TakeOver{store_.id()});
   }
 }
 
 Task<> Membership::HandOver() {
   const std::optional<NodeName> asked = Heir();
-  if (!asked || !co_await CatalogAnswers() || !co_await Sounded(*asked)) co_return;
-  const bool quiet = co_await leader_.Pause();
+  if (!asked) co_return;
+  const Result<std::optional<catalog::Start>> start = co_await StartOf(*asked);
+  if (!start || !co_await Sounded(*asked)) co_return;
+  // On a slow host the writes in flight may never be done in time.
+  const bool quiet = co_await leader_.Pause() || (context_.condition.slow && followers_.Present());
   if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
     Rare<"replication: a primary handed over">();
     ++context_.counters.handovers;
-    co_await PassTo(*heir);
+    co_await PassTo(*heir, *start);
   }
   co_await ServeOn();
 }
@@ -281,19 +325,22 @@ Task<> Membership::HandOver() {
 // A family that was added comes into use with a new epoch. That makes a new engine, and gives each
 // backup the record before any write to the family.
 Task<> Membership::Reopen() {
-  if (!co_await CatalogAnswers()) co_return;
-  if (co_await leader_.Pause()) co_await PassTo(context_.self);
+  const Result<std::optional<catalog::Start>> start = co_await StartOf(context_.self);
+  if (!start) co_return;
+  if (co_await leader_.Pause()) co_await PassTo(context_.self, *start);
   co_await ServeOn();
 }
 
-Task<> Membership::PassTo(NodeName heir) {
+Task<> Membership::PassTo(NodeName heir, std::optional<catalog::Start> start) {
   catalog::Database next = store_.record();
   ++next.config.epoch;
   next.config.primary = std::move(heir);
+  std::vector<io::Consensus::Item> conditions;
+  if (start) conditions.push_back(catalog::Appoint(next.config, *start));
   // Serving on is safe: to the heir, that is no different from deposing a live primary.
   io::Timer resume(context_.runtime);
   resume.Set(kLongestPause, [this] { leader_.Resume(); });
-  co_await Propose(std::move(next));
+  co_await Propose(std::move(next), std::move(conditions));
 }
 
 // Had the change applied, this task would have ended with the primary.
@@ -304,11 +351,25 @@ Task<> Membership::ServeOn() {
 
 Task<bool> Membership::CatalogAnswers() {
   const Result<catalog::Database> record = co_await context_.catalog.Get(store_.id());
-  if (record) co_return true;
-  obstacle_ = record.error().message;
+  if (!record) co_await DoWithoutCatalog(record.error());
+  co_return record.has_value();
+}
+
+// Absent if none can be appointed, though the catalog answers.
+Task<Result<std::optional<catalog::Start>>> Membership::StartOf(NodeName heir) {
+  if (context_.runtime.format() >= Format::kV5) {
+    const Result<std::optional<catalog::Start>> start = co_await context_.catalog.LatestStart(heir);
+    if (!start) co_await DoWithoutCatalog(start.error());
+    if (!start || *start) co_return start;
+  }
+  if (co_await CatalogAnswers()) co_return std::nullopt;
+  co_return Fail(ErrorKind::kUnavailable, "{}", obstacle_);
+}
+
+Task<> Membership::DoWithoutCatalog(Error why) {
+  obstacle_ = std::move(why.message);
   OnCatalogSilent();
   co_await io::Sleep(context_.runtime, kCatalogPause);
-  co_return false;
 }
 
 Task<bool> Membership::Sounded(NodeName heir) {
@@ -316,7 +377,11 @@ Task<bool> Membership::Sounded(NodeName heir) {
   const Duration rebuff = std::clamp(2 * rebuffs_[heir].length, kFirstProbation, kLongestProbation);
   // Its dial begins with the first question, and from a distant host may take a while.
   for (const Uptime until = runtime.Now() + kSilence;; co_await io::Sleep(runtime, kTick)) {
-    const Result<rpc::Done> able = co_await context_.links.Call(heir, CouldLead{}, kSilence);
+    // At first another heir may be quicker. Then the catalog may be slow for all of them.
+    const Duration limit = (rebuff > kFirstProbation ? kRequestLimit : kSilence) +
+                           (2 * context_.links.To(heir)->Trip(runtime.Now()));
+    const Result<rpc::Done> able = co_await WhenEither(
+        context_.links.Call(heir, CouldLead{}, limit), FailOnceUrgent<rpc::Done>());
     if (able) {
       rebuffs_.erase(heir);
       co_return true;
@@ -339,11 +404,11 @@ Task<bool> Membership::Sounded(NodeName heir) {
   }
 }
 
-Task<> Membership::Propose(catalog::Database next) {
+Task<> Membership::Propose(catalog::Database next, std::vector<io::Consensus::Item> conditions) {
   const catalog::Database current = store_.record();
   io::Patience patience(context_.runtime, 100ms, 2 * kCatalogPause);
   for (bool in_doubt = false;;) {
-    Result<catalog::Database> outcome = co_await context_.Swap(current, next);
+    Result<catalog::Database> outcome = co_await context_.Swap(current, next, conditions);
     if (outcome) {
       obstacle_.clear();
       leader_.OnRecordHeard(std::move(*outcome));

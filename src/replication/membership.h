@@ -38,9 +38,7 @@ class Membership {
   // Call when the record, a follower or this host's condition has changed.
   void Wake() { changed_.NotifyAll(); }
   // Call on each acknowledgement.
-  void OnAck() {
-    if (!joining_.empty()) Wake();
-  }
+  void OnAck();
   // Why the last change could not be made. Empty if it was.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
@@ -53,21 +51,28 @@ class Membership {
   [[nodiscard]] bool Settled(const Follower& follower) const;
   [[nodiscard]] bool Blocked() const;
   [[nodiscard]] bool Urgent() const;
+  [[nodiscard]] bool WorthWaitingFor(const Follower& joiner) const;
   [[nodiscard]] bool Admissible(const Follower& follower) const;
   [[nodiscard]] bool Steady() const;
   [[nodiscard]] std::vector<NodeName> NextInSync() const;
   [[nodiscard]] std::optional<NodeName> Heir() const;
 
+  template <class T>
+  Task<Result<T>> FailOnceUrgent();
   Task<> AwaitTurn();
   Task<> Enlist();
   Task<> ChangeInSync(std::vector<NodeName> in_sync);
+  void PutOnProbation(const NodeName& host);
+  void AskHeirToDepose();
   Task<> HandOver();
   Task<> Reopen();
-  Task<> PassTo(NodeName heir);
+  Task<> PassTo(NodeName heir, std::optional<catalog::Start> start);
   Task<> ServeOn();
   Task<bool> CatalogAnswers();
+  Task<Result<std::optional<catalog::Start>>> StartOf(NodeName heir);
+  Task<> DoWithoutCatalog(Error why);
   Task<bool> Sounded(NodeName heir);
-  Task<> Propose(catalog::Database next);
+  Task<> Propose(catalog::Database next, std::vector<io::Consensus::Item> conditions = {});
   [[nodiscard]] std::optional<LogIndex> LostEdit() const;
   Task<> BeginAnew();
   [[nodiscard]] bool LastCopyIsIncomplete() const;

@@ -130,30 +130,6 @@ def longest_pauses(c, names, host, fault, seconds=4):
     return list(longest.values())
 
 
-@open_bug("20.50", every_time=False)
-def test_a_backup_that_hears_nothing_stops_its_database_for_2_s():
-    """Databases serve "within 1.5 s" after a host "freezes or is cut off", "in one direction or
-    both" (promises.md). A backup that is sent nothing for a second hangs up. If that comes just
-    before the primary's own second is over, Links::OnClosed dates the silence from then, and
-    Follower::failing waits a second more. It shows in about half of the tries. In the control it
-    is cut off both ways."""
-    with Wired() as c:
-        primary, *backups = database(c)
-        for deaf in backups * 4:
-
-            def cut():
-                if CONTROL:
-                    c.slow(deaf, 99)
-                else:
-                    [c.delay(other, deaf, 99) for other in c.names("host")]
-
-            (pause,) = longest_pauses(c, ["acme"], primary, cut, seconds=2.5)
-            assert pause < 1.8, f"the database took no write for {pause:.2f} s"
-            c.slow(deaf, 0)
-            c.settled("acme")
-            time.sleep(1)
-
-
 def etcd_followers(c):
     context = ssl.create_default_context(cafile=c.dir + "/credentials/ca.pem")
     context.load_cert_chain(c.dir + "/credentials/cert.pem", c.dir + "/credentials/key.pem")

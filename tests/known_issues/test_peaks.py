@@ -1,6 +1,5 @@
 """Faults that strike a busy fleet, or a whole zone."""
 
-import collections
 import contextlib
 import ctypes
 import http.client
@@ -12,7 +11,6 @@ import ssl
 import statistics
 import subprocess
 import time
-from pathlib import Path
 
 import resp
 from cluster import Cluster, alive, background, files, parallel, wait_for
@@ -20,7 +18,6 @@ from open_bugs import open_bug
 from rig import given, within
 
 CLONE_NEWNS = 0x20000
-SLOW_DISK = Path(__file__).with_name("slow_disk.c").read_text()
 
 
 def fleet(c, count):
@@ -130,55 +127,6 @@ def test_a_sigterm_waits_for_unflushed_writes_to_be_replayed():
     """In a SIGTERM, "writes pause for about 0.2 s" (promises.md, Service). The databases are those
     of the case above."""
     need_a_short_pause(signal.SIGTERM, most=0.5)
-
-
-@open_bug("13.4", every_time=False)
-def test_every_write_waits_for_a_slow_zone():
-    """The disks of one zone in three become slow, as when they share a store. Every database still
-    has two sound copies, so within 15 s its writes stop waiting for the third, as they do for a
-    single slow host (replication.md, Slow hosts)."""
-    c = Cluster(hosts=9, zones=3, interval="7d")
-    subprocess.run(
-        ["gcc", "-O1", "-shared", "-fPIC", "-xc", "-", "-o", c.scratch + "/slow.so"],
-        input=SLOW_DISK,
-        text=True,
-        check=True,
-    )
-    os.environ["LD_PRELOAD"] = c.scratch + "/slow.so"
-    with c:
-        hosts, waits = c.json("host", "list"), {}
-        zone = [host["name"] for host in hosts if host["zone"] == hosts[0]["zone"]]
-        others = [name for name in c.names("host") if name not in zone]
-
-        def writer(db):
-            def write(stop):
-                with c.connect(db, random.choice(others)) as client:
-                    while not stop.wait(0.05):
-                        began = time.monotonic()
-                        client.pipeline([("SET", "k", 1)])
-                        waits.setdefault(db, collections.deque(maxlen=5)).append(
-                            time.monotonic() - began
-                        )
-
-            return write
-
-        def slowed():
-            return [
-                db for db, latest in list(waits.items()) if statistics.median(list(latest)) > 0.15
-            ]
-
-        with background(*map(writer, fleet(c, 45))):
-            time.sleep(12)
-            given(not slowed(), "writes are slow already")
-            for name in zone:
-                open(c.node(name)["dir"] + ".slow", "w").close()
-            given(within(5, slowed, pause=0.1), "no write was slowed")
-            time.sleep(30)
-            still = slowed()
-        assert not still, (
-            f"30 s after one zone's disks became slow, the writes of {len(still)} databases of 45"
-            " still wait for them"
-        )
 
 
 def etcd_leader(c):

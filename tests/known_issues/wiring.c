@@ -28,8 +28,6 @@ int connect(int fd, const struct sockaddr* to, socklen_t size) {
     if (at >= 0 && at < 3 * atoi(getenv("HOSTS")) && at % 3 == 2)
       via.sin_port = htons(base + 100 + 6 * self + at / 3),
       via.sin_addr.s_addr = htonl(INADDR_LOOPBACK), to = (void*)&via;
-    else if (at == 11 && getenv("ETCD_TOO"))
-      via.sin_port = htons(base + 100 + 6 * self + 3), to = (void*)&via;
   }
   return syscall(SYS_connect, fd, to, size);
 }

@@ -227,7 +227,13 @@ void Nemesis::Limp(Node& host) {
     Inflict(host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
   } else if (part == 1) {
     sim::Network::Conditions& conditions = machine.network().conditions();
-    conditions.latency = {drag / 2, drag / 2};
+    if (persistent_ || random_.Chance(0.5)) {
+      conditions.latency = {drag / 2, drag / 2};
+    } else if (random_.Chance(0.5)) {
+      conditions.latency = {4 * drag, 4 * drag};
+    } else {
+      conditions.narrow_bytes_per_s = 8 * kKiB / ToSeconds(drag);
+    }
     Inflict(host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
   } else if (!persistent_ || alone_) {  // An inquest could not tell it from a pause.
     const auto cured = std::make_shared<bool>();

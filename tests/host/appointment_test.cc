@@ -1,0 +1,76 @@
+// The catalog fails, or is slow, in the middle of a handover.
+#include <gmock/gmock.h>
+
+#include "tests/host/cluster.h"
+
+namespace neap::host {
+namespace {
+
+class MidHandover : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void Move() {
+    cluster.Change([](catalog::Database& record) {
+      record.pinned = true;
+      std::swap(record.wanted[0], record.wanted[1]);
+    });
+  }
+
+  // At one moment after another, until it comes when the new epoch is already being served.
+  void LoseTheCatalogDuring(const std::function<void()>& change) {
+    int count = 0;
+    for (Duration after{}; after < 20ms; after += 700us) {
+      change();
+      world.RunFor(after);
+      world.consensus().SetDown(true);
+      world.RunFor(6s);
+      ASSERT_EQ(cluster.Do(2, {"INCR", "n"}), std::to_string(++count)) << after.count();
+      world.consensus().SetDown(false);
+      world.RunFor(6s);
+      ASSERT_TRUE(cluster.Settle());
+      ASSERT_EQ(cluster.Do(2, {"INCR", "n"}), std::to_string(++count));
+    }
+  }
+
+  Cluster cluster{3, GetParam()};
+  sim::World& world = cluster.world();
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MidHandover, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(MidHandover, ADatabaseServesOnWithoutTheCatalog) {
+  LoseTheCatalogDuring([this] { Move(); });
+}
+
+TEST_P(MidHandover, SoDoesOneThatIsGettingAFamily) {
+  LoseTheCatalogDuring([this] {
+    cluster.Change([](catalog::Database& record) {
+      record.settings.families.push_back(fmt::format("f{}", record.settings.families.size()));
+    });
+  });
+}
+
+// Both it and the later start, which read the record before the epoch began, would lead.
+TEST_P(MidHandover, AStartThatIsNoLongerTheLatestIsNotAppointed) {
+  cluster.machine(0).consensus().conditions().latency = {400ms, 400ms};
+  Move();
+  ASSERT_TRUE(world.RunUntil([this] { return cluster.Report(0).replication.handovers > 0; }));
+  catalog::Catalog catalog(cluster.worker().runtime(), cluster.worker().consensus());
+  const catalog::Start earlier = world.Run(catalog.LatestStart("host-1")).value().value();
+  catalog::Start later = earlier;
+  ++later.number;
+  ASSERT_TRUE(world.Run(catalog.ReplaceStart("host-1", earlier, later)));
+  world.RunFor(1s);
+  EXPECT_EQ(cluster.Record().config.epoch, 1);
+}
+
+TEST_P(MidHandover, ASlowCatalogOnlyDelaysIt) {
+  for (const std::size_t host : {0, 1, 2}) {
+    cluster.machine(host).consensus().conditions().latency = {700ms, 700ms};
+  }
+  Move();
+  world.RunFor(15s);
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
+}
+
+}  // namespace
+}  // namespace neap::host
