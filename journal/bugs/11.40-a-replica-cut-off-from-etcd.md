@@ -24,8 +24,10 @@ A sweep then found two faults in that fix.
 **Cost.** One read of etcd every 5 s for each host. Such a primary can't hand over in order, so the writes that are in flight when it is deposed have an unknown outcome.
 After a long cut, a preferred primary may get its databases back 30 s late. A handover loses a second to a refusal that is silent.
 
-**What is left.** Such a host erases a replica that has moved away, but can't take its own name off the record. So its drain does not end, and `neap purges` names it, until it reaches etcd.
-Having the primary do that for it was not tried: the claim that a disk holds nothing would then rest on a message that a restart or a late mount may have outdated. `AndErasesWhatHasMovedAway...` expects that part to fail.
+**What that left.** Such a host erased a replica that had moved away, but could not take its own name off the record, so its drain did not end. And the primary of seed 1104091 kept a database that it could not purge or repair.
+From format 5, a peer makes those changes to the record for it (`replication/relayed_swap.h`). The fear had been that a restart could outdate the message. So the swap applies only while that start of the host is the latest, and the record is as the host saw it.
+Relaying every call to etcd was rejected: such a host could then be elected, and would still have no watch.
+The tests are `AndErasesWhatHasMovedAway...`, `APrimaryGivesWayEvenIf...` and `NoPeerSpeaksForAnEarlierStartOfAHost`.
 
 **A regression,** found by a tester of the fix: an etcd that kept stalling for everyone, and came back between a host's own reads and its peers', deposed every primary. The host now reads once more afterwards.
 The test is `CutFromTheCatalog.NorBecauseItKeepsStallingForAll`.

@@ -122,9 +122,10 @@ Task<> AskPrimariesForRecords(replication::Replicas& replicas) {
   }
 }
 
-// Not if it would first have to tell the catalog which folder it is on.
+// It may first have to tell the catalog which folder it is on. From format 5, a peer does that.
 bool CouldBack(const replication::Replica& replica) {
   const Context& folder = replica.context();
+  if (folder.runtime.format() >= Format::kV5) return true;
   catalog::Database noted = replica.record();
   purge::NoteSuperseded(noted, folder.self, folder.id, folder.runtime.WallTime());
   return noted == replica.record();

@@ -7,6 +7,7 @@
 #include "io/patience.h"
 #include "purge/former_folders.h"
 #include "purge/holders.h"
+#include "replication/relayed_swap.h"
 #include "replication/replica.h"
 #include "replication/timing.h"
 
@@ -103,9 +104,11 @@ Task<> Replica::CorrectRecord() {
     const bool latest = co_await context_.incarnation.Confirm();
     if (lowering && !Shortfall()) continue;
     std::optional<catalog::Database> next = Correction();
-    if (latest && next) {
+    if (next) {
       Rare<"replication: a replica corrected what its record said of its disk">();
-      if (auto outcome = co_await context_.Swap(record(), *std::move(next))) {
+      auto swap =
+          latest ? context_.Swap(record(), *next) : SwapThroughPeer(context_, record(), *next);
+      if (auto outcome = co_await swap) {
         Learn(*std::move(outcome));
         continue;
       }

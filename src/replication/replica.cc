@@ -9,6 +9,7 @@
 #include "io/patience.h"
 #include "purge/former_holders.h"
 #include "replication/override.h"
+#include "replication/relayed_swap.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -254,7 +255,7 @@ Task<> Replica::Erase() {
 
 Task<> Replica::Withdraw() {
   io::Patience patience(context_.runtime, kTick, 5s);
-  while (state_ == State::kWithdrawing) {
+  for (bool direct = true; state_ == State::kWithdrawing;) {
     if (!catalog::Holds(record(), context_.self)) co_return Enter(State::kGone);
     // A copy for a clone or a backup may still have some of the files.
     if (!store_.PurgedThrough()) {
@@ -262,10 +263,13 @@ Task<> Replica::Withdraw() {
       std::erase_if(next.holders,
                     [this](const auto& holder) { return holder.host == context_.self; });
       purge::NoteFormerHolder(next, {context_.self, context_.seat});
-      if (Result<catalog::Database> outcome = co_await context_.Swap(record(), std::move(next))) {
+      auto swap =
+          direct ? context_.Swap(record(), next) : SwapThroughPeer(context_, record(), next);
+      if (Result<catalog::Database> outcome = co_await swap) {
         Learn(std::move(*outcome));
         continue;
       }
+      direct = !direct;
     }
     co_await patience.Pause();
   }

@@ -8,6 +8,7 @@
 #include "catalog/layout.h"
 #include "files/headroom.h"
 #include "io/patience.h"
+#include "replication/relayed_swap.h"
 
 namespace neap::replication {
 namespace {
@@ -349,6 +350,8 @@ void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
     if (link->channel() != nullptr) co_return rpc::Done{};
     co_return Fail(ErrorKind::kSystem, "{} cannot dial {}", context_.self, caller);
   });
+  handlers.On<RelayedSwap>(
+      [this](rpc::Channel&, RelayedSwap swap) { return SwapForPeer(context_, std::move(swap)); });
   handlers.On<TakeOver>([this](rpc::Channel& channel, TakeOver asked) {
     if (Replica* replica = Find(asked.db)) replica->OnTakeOver(channel);
   });

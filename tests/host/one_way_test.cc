@@ -1,9 +1,9 @@
 // One host can't call some other nodes, which can call it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control/messages.h"
 #include "purge/former_folders.h"
+#include "replication/relayed_swap.h"
 #include "tests/host/cluster.h"
 #include "tests/host/shortest_interval.h"
 
@@ -275,7 +275,7 @@ TEST_F(CutFromTheCatalog, ABackupHearsOfAPurgeFromItsPrimary) {
   EXPECT_THAT(cluster.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayThoughItsNameShouldLeaveTheRecordToo) {
+TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayAndHasAPeerTakeItsNameOffTheRecord) {
   Reach(1, false);
   cluster.Change([](catalog::Database& record) {
     record.wanted = {"host-0", "host-2", "host-3"};
@@ -283,8 +283,7 @@ TEST_F(CutFromTheCatalog, AndErasesWhatHasMovedAwayThoughItsNameShouldLeaveTheRe
   });
   world.RunFor(30s);
   EXPECT_THAT(cluster.machine(1).disk().Search("secret-"), IsEmpty());
-  const bool listed = Holds(cluster.Record(), "host-1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(listed) << "bug 11.41", "bug 11.41");
+  EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
   Reach(1, true);
   world.RunFor(20s);
   EXPECT_FALSE(Holds(cluster.Record(), "host-1"));
@@ -331,7 +330,7 @@ TEST_F(CutFromTheCatalog, NorBecauseItLosesSomeCallsOfAll) {
   EXPECT_EQ(cluster.Record().config, config);
 }
 
-TEST_F(CutFromTheCatalog, NorIfItWouldNeedTheCatalogToBecomeABackup) {
+TEST_F(CutFromTheCatalog, APrimaryGivesWayEvenIfItMustFirstNoteWhichFolderItIsOn) {
   cluster.Change([](catalog::Database& record) {
     record.removed.push_back({purge::FormerFolder{"host-0", FolderId{7}}.Name()});
   });
@@ -339,8 +338,20 @@ TEST_F(CutFromTheCatalog, NorIfItWouldNeedTheCatalogToBecomeABackup) {
   Reach(0, false);
   world.RunFor(1min);
   EXPECT_THAT(cluster.InSync(), SizeIs(3));
-  const NodeName primary = cluster.Record().config.primary;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(primary, "host-0") << "bug 11.41", "bug 11.41");
+  EXPECT_NE(cluster.Record().config.primary, "host-0");
+}
+
+TEST_F(CutFromTheCatalog, NoPeerSpeaksForAnEarlierStartOfAHost) {
+  const catalog::Start earlier = *cluster.replica(1).context().incarnation.own();
+  cluster.machine(1).Kill();
+  cluster.Start(1);
+  ASSERT_TRUE(cluster.Settle());
+  const catalog::Database before = cluster.Record();
+  catalog::Database next = before;
+  next.removed.push_back({purge::FormerFolder{"host-1", FolderId{7}}.Name()});
+  EXPECT_FALSE(
+      world.Run(SwapForPeer(cluster.replica(0).context(), {"host-1", earlier, before, next})));
+  EXPECT_THAT(cluster.Record().removed, IsEmpty());
 }
 
 TEST_F(OneWay, AndSoDoesItsHeir) {
