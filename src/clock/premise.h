@@ -4,8 +4,6 @@
 // shows how late it is. Only a clock that is read afterwards does, and of any two, one is right.
 #pragma once
 
-#include <cstdint>
-
 #include "clock/reading.h"
 
 namespace neap::clock {
@@ -29,13 +27,7 @@ struct Sample {
   Reading clock;
 };
 
-enum class Evidence : std::uint8_t {
-  kFor,
-  kAgainst,
-  kVague,  // It may have been read late. A quicker sample could tell.
-};
-
-// The sample must have been asked for after the request came.
-[[nodiscard]] Evidence Weigh(const Premise& premise, const Sample& sample, const Moment& now);
+// The sample must have been asked for after the request came. One that was read late may not.
+[[nodiscard]] bool BearsOut(const Sample& sample, const Premise& premise, const Moment& now);
 
 }  // namespace neap::clock

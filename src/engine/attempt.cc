@@ -687,6 +687,16 @@ Instant Attempt::RightUntil() const {
   return std::max<Instant>(assumed, first_to_expire_ + kUnnoticedLag + clock::kLeeway);
 }
 
+Task<Result<>> Attempt::AwaitClocks(TimeCheck& check) {
+  const bool quick = Age() <= kOneMoment;
+  if (!co_await check.AskClocks()) {
+    co_return Fail(ErrorKind::kUnavailable, "no two clocks bore out the time that it went by");
+  }
+  // That wait was no time given to blocked clients.
+  if (quick && !series_.has_given_way) series_.giving_way_since.reset();
+  co_return {};
+}
+
 bool Attempt::Backdated() const {
   return first_to_expire_ != Expiry::max() &&
          first_to_expire_ <= ToExpiry(context_.journal.logged_key_time());

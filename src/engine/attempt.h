@@ -20,6 +20,7 @@
 #include "engine/gaps.h"
 #include "engine/memtable.h"
 #include "engine/sleepers.h"
+#include "engine/time_check.h"
 #include "engine/time_use.h"
 #include "engine/traces.h"
 #include "engine/transaction.h"
@@ -157,6 +158,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] Result<> CheckAlive() const;
   // Its result is right if its request came by this time of day. Instant::max() if by any.
   [[nodiscard]] Instant RightUntil() const;
+  // Fails unless they bear that out.
+  Task<Result<>> AwaitClocks(TimeCheck& check);
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
 

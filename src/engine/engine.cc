@@ -254,6 +254,11 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (meter.starved() || !(misled || attempt.torn() || attempt.barged())) {
       NEAP_CO_TRY(ran);
       NEAP_CO_TRY(attempt.CheckSizes());
+      if (TimeCheck* const check = intent.time_check) {
+        check->Assume(attempt.RightUntil());
+        run.awaited_clocks = attempt.has_writes() && !check->BorneOut();
+        if (run.awaited_clocks) NEAP_CO_TRY(co_await attempt.AwaitClocks(*check));
+      }
       if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (meter.starved()) co_return Meter::Starved();
     }
@@ -284,7 +289,6 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
-    if (intent.right_until != nullptr) *intent.right_until = attempt.RightUntil();
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
@@ -296,14 +300,14 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
 // Fills in the facts that change while a run waits.
 void Engine::Parts::Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const {
-  const bool got_turn = turn.held() && run.hold == Hold::kNobody;
+  const bool waited = (turn.held() || run.awaited_clocks) && run.hold == Hold::kNobody;
   run.torn = attempt.torn();
-  run.must_give_way = attempt.barged() || (got_turn && attempt.MustGiveWayAgain());
+  run.must_give_way = attempt.barged() || (waited && attempt.MustGiveWayAgain());
   run.needs_turn = !turn.held() && MustWaitForTurn(attempt);
   run.outdated = attempt.Outdated();
   run.dated = attempt.Dated();
   run.passed = run.dated && attempt.Passed();
-  run.waited = got_turn ? attempt.Age() - run.worked : attempt.gave_way_for();
+  run.waited = waited ? attempt.Age() - run.worked : attempt.gave_way_for();
 }
 
 bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {

@@ -17,6 +17,7 @@
 #include "engine/report.h"
 #include "engine/settings.h"
 #include "engine/shared.h"
+#include "engine/time_check.h"
 #include "engine/transaction.h"
 
 namespace neap::engine {
@@ -40,7 +41,7 @@ struct Intent {
   Meter* meter = &Meter::Unlimited();
   bool upkeep = false;         // It is no tenant's, and neither a quota nor a full disk refuses it.
   std::size_t size_bytes = 0;  // Of the request. It is known by this if it is sent again.
-  Instant* right_until = nullptr;  // Is given Attempt::RightUntil.
+  TimeCheck* time_check = nullptr;
 };
 
 // One moment of a database, all of it in files.

@@ -27,6 +27,7 @@ enum class Hold : std::uint8_t { kNobody, kWriters, kEveryone };
 struct RunFacts {
   Hold hold = Hold::kNobody;
   bool first = true;
+  bool awaited_clocks = false;  // See engine/time_check.h.
 
   bool torn = false;           // A very large write came between, so even its errors mean nothing.
   bool must_give_way = false;  // To a blocked client, who needs the writers' turn to be served.
@@ -36,7 +37,7 @@ struct RunFacts {
   bool dated = false;          // See above.
   bool passed = false;         // Likewise.
   Duration worked{};
-  Duration waited{};  // For the turn, or for blocked clients.
+  Duration waited{};  // For the turn, for the clocks, or for blocked clients.
 };
 
 struct Verdict {

@@ -11,7 +11,8 @@ Confirmations::Confirmations(Context& context, const Followers& followers)
     : context_(context),
       followers_(followers),
       void_(++context.commons.last_beat),
-      impatience_(context.runtime) {}
+      impatience_(context.runtime),
+      next_poll_(context.runtime) {}
 
 Confirmations::~Confirmations() {
   while (!askers_.empty()) TellFirst(false);
@@ -28,38 +29,50 @@ void Confirmations::Ask(Beat mark) {
   Review();
 }
 
-Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premise,
-                                         bool patient) const {
+Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premise) const {
   if (premise.until == Instant::max() || followers_.by_own_clock()) return {};
   const clock::Moment now = ReadClocks(context_.runtime);
   const Witnesses others = followers_.OtherClocks(now.uptime);
+  if (others.links().empty() && !Answered(mark)) return {.lacking = 1, .link_awaited = true};
   Votes votes{.lacking = others.links().empty() ? 1 : 2};
   if (premise.came.wall <= premise.until) --votes.lacking;
   for (Link* const link : others.links()) {
-    std::optional<clock::Evidence> evidence;
-    if (link->answered_beat() >= mark) evidence = Weigh(premise, link->sample(), now);
-    if (evidence == clock::Evidence::kFor) --votes.lacking;
-    if (!evidence || (patient && evidence == clock::Evidence::kVague))
+    if (const bool fresh = link->answered_beat() >= mark; !fresh) {
       votes.undecided.push_back(link);
+    } else if (BearsOut(link->sample(), premise, now)) {
+      --votes.lacking;
+    }
   }
   return votes;
 }
 
 bool Confirmations::BorneOut(Beat mark, const clock::Premise& premise) const {
-  return Poll(mark, premise, /*patient=*/false).lacking <= 0;
+  return Poll(mark, premise).lacking <= 0;
 }
 
-Task<bool> Confirmations::AskClocks(Beat mark, clock::Premise premise, bool patient) {
-  const Uptime deadline = context_.runtime.Now() + kClockPatience;
-  for (Duration pause = kBeatGap;; pause = std::min(2 * pause, kLeasePause)) {
-    const Votes votes = Poll(mark, premise, patient);
+Task<bool> Confirmations::AskClocks(Beat mark, clock::Premise premise) {
+  while (true) {
+    const Votes votes = Poll(mark, premise);
     if (votes.lacking <= 0) co_return true;
-    if (votes.lacking > std::ssize(votes.undecided) || context_.runtime.Now() >= deadline) {
-      co_return false;
-    }
-    for (Link* const link : votes.undecided) link->Resample();
-    co_await io::Sleep(context_.runtime, pause);
+    for (Link* const link : votes.undecided) link->Want(mark);
+    if (!votes.link_awaited && votes.lacking > std::ssize(votes.undecided)) co_return false;
+    ListenToClocks();
+    co_await clock_heard_.Wait();
   }
+}
+
+void Confirmations::ListenToClocks() {
+  const Witnesses others = followers_.OtherClocks(context_.runtime.Now());
+  while (clock_listeners_.size() < others.links().size()) {
+    clock_listeners_.emplace_back(clock_heard_);
+  }
+  auto listener = clock_listeners_.begin();
+  for (Link* const link : others.links()) {
+    listener->unlink();
+    link->Listen(*listener++);
+  }
+  // A link may come up or go down instead.
+  if (!next_poll_.pending()) next_poll_.Set(kLeasePause, [this] { clock_heard_.NotifyAll(); });
 }
 
 void Confirmations::Ask(Beat mark, Instant right_until, std::function<void(bool)> told) {
@@ -92,6 +105,7 @@ void Confirmations::Review() {
   if (Answered(answered)) return;
   answered_ = answered;
   advanced_.NotifyAll();
+  clock_heard_.NotifyAll();
   while (!askers_.empty() && Answered(askers_.front().mark)) {
     TellFirst(Confirmed(askers_.front().mark, askers_.front().premise));
   }

@@ -36,11 +36,10 @@ class Confirmations final : Confirmer::Listener {
   // Notified when more has been answered.
   [[nodiscard]] Signal& advanced() { return advanced_; }
 
-  // Once the mark has been answered: whether two clocks that were read since then bear it out.
+  // Whether two clocks that were read since the mark bear it out.
   [[nodiscard]] bool BorneOut(Beat mark, const clock::Premise& premise) const;
-  // Asks clocks that have not been read since then, and returns whether it is borne out. If
-  // `patient`, it also asks again those whose answers were vague.
-  Task<bool> AskClocks(Beat mark, clock::Premise premise, bool patient);
+  // The same, once enough of them have been read to tell.
+  Task<bool> AskClocks(Beat mark, clock::Premise premise);
 
   // For a caller that is no task: asks, and tells whether it was answered and borne out. `told` is
   // called once, perhaps from inside. It also gets false if the primary steps down first, or the
@@ -61,13 +60,22 @@ class Confirmations final : Confirmer::Listener {
   struct Votes {
     std::ptrdiff_t lacking = 0;
     boost::container::small_vector<Link*, 4> undecided;
+    bool link_awaited = false;  // No other clock can be heard yet.
+  };
+
+  struct ClockListener final : Confirmer::Listener {
+    explicit ClockListener(Signal& signal) : heard(signal) {}
+    void OnAnswered() override { heard.NotifyAll(); }
+
+    Signal& heard;
   };
 
   void OnAnswered() override { Review(); }
   [[nodiscard]] bool Confirmed(Beat mark, const clock::Premise& premise) const {
     return mark > void_ && BorneOut(mark, premise);
   }
-  [[nodiscard]] Votes Poll(Beat mark, const clock::Premise& premise, bool patient) const;
+  [[nodiscard]] Votes Poll(Beat mark, const clock::Premise& premise) const;
+  void ListenToClocks();
   void TellFirst(bool confirmed);
   void TellOverdue();
 
@@ -79,6 +87,9 @@ class Confirmations final : Confirmer::Listener {
   Signal advanced_;
   std::list<Asker> askers_;  // Oldest first.
   io::Timer impatience_;
+  Signal clock_heard_;
+  std::list<ClockListener> clock_listeners_;
+  io::Timer next_poll_;
 };
 
 }  // namespace neap::replication

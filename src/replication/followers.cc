@@ -5,12 +5,6 @@
 #include <set>
 
 namespace neap::replication {
-namespace {
-
-// The most doubt that fails no read and holds no reply back.
-constexpr Duration kFarthest = clock::kLeeway + clock::kTolerance;
-
-}  // namespace
 
 std::size_t Quorum(const catalog::Database& record) { return record.wanted.size() == 1 ? 1 : 2; }
 
@@ -97,17 +91,7 @@ clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) 
   const auto heard = [](const Follower& follower) { return follower.link().channel() != nullptr; };
   if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {});
   const Witnesses witnesses = OtherClocks(now);
-  if (!witnesses.clocks().empty()) {
-    clock::Reading time = estimate.Hear(now, reading, witnesses.clocks());
-    // A distant backup may be the only one that is left to bear the time out.
-    for (const Follower& follower : followers_) {
-      const Link& link = follower.link();
-      if (!follower.required || link.channel() == nullptr || link.lease() <= kShortLease) continue;
-      time.latest =
-          std::max(time.latest, std::min(link.Clock(now).latest, time.earliest + kFarthest));
-    }
-    return time;
-  }
+  if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
   // Left on one machine, it has that one's clock, and what that would read without its error.
   const clock::Reading other{reading.earliest - own.error(), reading.latest - own.error()};
   return estimate.Hear(now, reading, {&other, 1});

@@ -113,7 +113,9 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
                                 engine::Engine::Body body) {
   // What could not commit is not logged, so that the client can be told that it was not done.
   if (!serving()) membership_.Wake();
-  for (bool heard_peers = false;; request.executed = false) {
+  RequestTime time(context_.runtime, *this, confirmations_, request);
+  intent.time_check = &time;
+  for (;; request.executed = false) {
     while (paused_ || !serving() || clock_.Unsettled()) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
@@ -125,41 +127,30 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     }
     // The heartbeats travel during the lookups and the commit.
     if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
-    const std::optional<Beat> mark = confirmations_.Mark();
-    if (mark) confirmations_.Ask(*mark);
-    clock::Premise premise{ReadClocks(context_.runtime)};
-    if (mark && intent.writes && !std::exchange(heard_peers, true) &&
-        clock_.JustLeapt(premise.came)) {
-      // What it knows of their clocks is probably out of date, and a write can't be run again.
-      while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
-      continue;
-    }
-    intent.right_until = &premise.until;
+    const std::optional<Beat> mark = time.Begin();
     const LogIndex before = last().index;
     request.begun = true;
     const Result<LogIndex> ran = co_await engine_.Transact(intent, body);
     // Any other refusal may rest on data that a later primary has changed, or will not have.
-    if (!ran && ran.error().kind == ErrorKind::kUnavailable) co_return Failure(ran.error());
+    if (!ran && ran.error().kind == ErrorKind::kUnavailable && !time.refuted()) {
+      co_return Failure(ran.error());
+    }
     const LogIndex awaited = ran.value_or(last().index);
     request.executed = true;
-    request.logged = ran && intent.writes && awaited > before;
-    const Instant assumed = Lag() > clock::kTolerance ? KeyNow() + Lag() : Instant{};
-    const bool postdated = premise.until <= assumed + clock::kLeeway;
+    bool timely = time.BorneOut();  // Or else it has written nothing.
+    request.logged = ran && intent.writes && awaited > before && timely;
+    const std::optional<Instant> postdated = time.Postdated();
 
+    if (!timely) timely = co_await time.AskClocks();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
-    bool timely = !mark || confirmations_.BorneOut(*mark, premise);
-    if (!timely) timely = co_await confirmations_.AskClocks(*mark, premise, request.logged);
-    while (store_.history().committed() < awaited) co_await committed_.Wait();
-    // Slow heartbeats put off a life's start, or the time that is told, and may have become quick
-    // since.
-    if (timely && postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(assumed));
-    if (timely) co_return ran.map([](LogIndex /*awaited*/) {});
-
-    // It may have met a key that had expired, or begun a life too early.
-    Rare<"replication: the clocks did not bear out a request's time">();
-    if (request.logged) {
-      co_return Fail(ErrorKind::kUnknown, "no two clocks bore out the time that it went by");
+    if (!timely) {
+      // It may have met a key that had expired, or begun a life too early.
+      Rare<"replication: the clocks did not bear out a request's time">();
+      continue;
     }
+    while (store_.history().committed() < awaited) co_await committed_.Wait();
+    if (postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(*postdated));
+    co_return ran.map([](LogIndex /*awaited*/) {});
   }
 }
 

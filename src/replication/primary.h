@@ -13,6 +13,7 @@
 #include "replication/membership.h"
 #include "replication/parts.h"
 #include "replication/primary_clock.h"
+#include "replication/request_time.h"
 #include "replication/requests.h"
 
 namespace neap::replication {

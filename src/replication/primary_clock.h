@@ -50,10 +50,6 @@ class PrimaryClock {
   // Whether the time of day is in a doubt that the next heartbeats should end. A request had better
   // wait for that, which takes a few seconds at most.
   [[nodiscard]] bool Unsettled();
-  // Whether this host's clock has just stepped forward, as it does when a paused machine wakes.
-  [[nodiscard]] bool JustLeapt(const clock::Moment& now) {
-    return context_.links.clock().Read(now.uptime, now.wall).earliest < now.wall;
-  }
   // How long it is until that time of day has all but come. It is at most kClockPatience.
   [[nodiscard]] Duration WaitFor(Instant time);
 

@@ -11,6 +11,8 @@ namespace neap::host {
 namespace {
 
 using redis::Reply;
+using ::testing::HasSubstr;
+using ::testing::Not;
 
 constexpr Duration kLimit = 15s;
 constexpr Duration kPromisedError = 200ms;
@@ -62,6 +64,15 @@ class Scene {
     const bool locked = world.Run(locker_->Receive(kLimit)).value().text == "OK";
     if (locked) locks_.push_back(asked_ + kLife);
     return (locked ? 1 : 0) + (read.kind != Reply::Kind::kError ? 1 : 0);
+  }
+  // One that is too short for a failover.
+  Reply SendInAStandstill(const std::vector<std::string_view>& command) {
+    runtime(0).PauseWithClocks(/*wall_too=*/true);
+    world.RunFor(700ms);
+    locker_->Send(command);
+    world.RunFor(1ms);
+    runtime(0).Resume();
+    return world.Run(locker_->Receive(kLimit)).value();
   }
   int AskAndJudge() {
     Ask();
@@ -239,7 +250,7 @@ TEST_F(Standstill, NorOfADistantBackupAsTheNearOneGoes) {
   EXPECT_EQ(AskAndJudge(), 2);
 }
 
-TEST_F(Standstill, ShouldNotBeSuspectedOfAStillFartherBackupAsTheNearOneGoes) {
+TEST_F(Standstill, NorOfAStillFartherOne) {
   SetLatency(2, 160ms);
   runtime(2).SetClockError(175ms);
   world.RunFor(10s);
@@ -247,8 +258,14 @@ TEST_F(Standstill, ShouldNotBeSuspectedOfAStillFartherBackupAsTheNearOneGoes) {
   ASSERT_EQ(AskAndJudge(), 2);
   ASSERT_EQ(cluster.InSync().size(), 3);
   runtime(1).Pause();
-  const int answered = AskAndJudge();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.70", "bug 21.70");
+  EXPECT_EQ(AskAndJudge(), 2);
+}
+
+TEST_F(Standstill, NorOfLinksThatAllBecomeSlowerAtOnce) {
+  Prepare(30min);
+  SetLatency(0, 150ms);
+  EXPECT_EQ(AskAndJudge(), 2);
+  ExpectWholeLocks();
 }
 
 TEST_F(Standstill, ShouldNotBeSuspectedOfAClockThatHasBeenOutvoted) {
@@ -260,19 +277,30 @@ TEST_F(Standstill, ShouldNotBeSuspectedOfAClockThatHasBeenOutvoted) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.71", "bug 21.71");
 }
 
-TEST_F(Standstill, ShouldLetNoWriteReviveAKeyThatEndedInIt) {
-  sim::Machine& outside = world.AddMachine("writer");
-  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
-  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", kLimit)));
-  Prepare(100ms);
-  runtime(0).PauseWithClocks(/*wall_too=*/true);
-  world.RunFor(700ms);
-  client.Send({"PERSIST", "session"});
-  world.RunFor(1ms);
-  runtime(0).Resume();
-  world.RunFor(3s);
-  const std::string found = cluster.Do(0, {"EXISTS", "session"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, "0") << "bug 21.72", "bug 21.72");
+TEST(AWriteAfterAStandstill, FindsNoKeyThatEndedInIt) {
+  const std::vector<std::vector<std::string_view>> commands{
+      {"PERSIST", "session"},
+      {"EXPIRE", "session", "3600"},
+      {"GETEX", "session", "PERSIST"},
+      {"SET", "session", "again", "XX"},
+      {"RENAME", "session", "copy"},
+      {"EVAL", "return redis.call('SET', KEYS[2], redis.call('GET', KEYS[1]))", "2", "session",
+       "copy"}};
+  for (const auto& command : commands) {
+    Scene scene(3);
+    scene.Prepare(100ms);
+    EXPECT_THAT(scene.SendInAStandstill(command).text, Not(HasSubstr("unknown"))) << command[0];
+    scene.world.RunFor(3s);
+    EXPECT_EQ(scene.cluster.Do(0, {"EXISTS", "session", "copy"}), "0") << command[0];
+  }
+}
+
+TEST(AWriteAfterAStandstill, BeginsNoLifeBeforeItWasSent) {
+  Scene scene(3);
+  scene.Prepare(1h);
+  scene.SendInAStandstill({"PEXPIRE", "session", "600"});
+  scene.world.RunFor(300ms);
+  EXPECT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
 }
 
 TEST_F(Standstill, ShouldBeRuledOutWithoutASlowHostThatHasSteppedAside) {
