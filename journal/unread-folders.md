@@ -36,6 +36,13 @@ and makes two calls to each former holder, or to every host if its record rememb
 
 **What it can't know.** A copy on which no host has ever started, like any snapshot. The original of a copy that a host moved to under version 0.3. For a record of format 3, a folder that had erased it, and that its host left, or was removed with, before the upgrade.
 
+**`purged_through` still leaves them out,** which is open. Three tests of `AnUnreadFolder` are expected to fail.
+
+- For 4.1 and 9.20, nothing tells a disk that has gone back from one that has only died. The figure would have to be unknown for every database that was ever on a host, whenever that host or a disk of it is away.
+  That takes back true claims at each crash, which was [4.10](bugs/4.10-claims-taken-back.md).
+- For 12.8, nobody can read the original, or see that `mv` has removed it. Counting it would stop the figures of all that host's databases, and have them called late, until an operator gave it up.
+  That could be built, and has not been.
+
 **Tests.** `tests/admin/unread_test.cc` and `tests/purge/former_holders_test.cc`. The simulation missed these because it excused a disk that had gone back until its host had started.
 It now excuses none from a purge that names no folder (`Markers::CheckEveryCopy`). That is a weak net: with the fix taken out, 201 seeds still passed. It needs a move, a disk
 that goes back and a purge to coincide. The tests above do fail then.

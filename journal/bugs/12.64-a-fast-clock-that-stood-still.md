@@ -1,9 +1,23 @@
 # 12.64: a fast clock that stands still until it is right
 
-**Open.** The only clock is 15 s fast, a rewrite runs, and a key is deleted. The machine is then paused for 15 s with all of its clocks standing still.
+**Fixed where a host saw the clock step, or hears another machine.** The rest is open.
+
+The only clock is 15 s fast, a rewrite runs, and a key is deleted. The machine is then paused for 15 s with all of its clocks standing still.
 Its clock is now right, and no step was ever made. `purged_through` passes the delete, while the value is still on disk. The next rewrite or `db purge` removes it.
 
-## Why no program can tell
+## The fix
+
+The proof below had been taken to cover the whole bug. But its clock is fast from the start. In the case that was found it *became* fast, by a step that the hosts saw against their time since boot.
+That step reads like a pause after which the clock was put right, so keys must go by the new time. A claim need not: a smaller one is true in both.
+
+Each host adds up its clock's steps (`OwnClock::Leapt`). In a cluster on one machine it reports what is left over, and `Account::Through` takes that off every time after the first step.
+Earlier times stay, so no figure falls back. Lateness and `db purge --wait` compare two readings of one clock, and ignore it.
+A lone replica in a fleet of several machines now [goes by their clocks too](22.100-a-lone-replicas-clock.md).
+
+**Cost.** After a true step forward on one machine, the figure is that much too early until every host has restarted. A replica's report has one more field, from format 5.
+Keeping the steps in the log would outlast a restart, but one pause would then lower the figure until the next reboot. Waiving them while nothing has been written since the rewrite would make the figure fall at the next write.
+
+## Why no program can tell if no host saw a step
 
 Take a run with a right clock and no fault, in which a value that was deleted at `D` is still on disk. For any `d`, make a second run: everything up to the delete happens `d` earlier,
 under a clock that is `d` fast, and the machine then stands still for `d`. The program gets the same requests, and the same readings of every clock, in the same order. So it claims the same time `C` in both.
@@ -23,7 +37,5 @@ In the second run the delete was at `D - d`, so the claim is true only if `C <= 
 
 The claim is true by that machine's own clock, so it is wrong by no more than that clock was. `db purge --wait` still removes all that was deleted before it.
 
-The proof needs the whole cluster on one machine. A lone replica in a fleet of several makes the same claim, though other hosts' clocks could have shown the error.
-Its rewrites would have to be dated by those too, and it keeps no link to them. That has not been built.
-
-**Test.** `OneMachine.ShouldClaimNothingFalseIfAFastClockStandsStillUntilItIsRight` is expected to fail.
+**Tests.** `AFastClockThatStandsStillUntilItIsRight.LeavesNoFalseClaim`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight`.
+The simulation has no cluster on one machine. `ShouldLeaveNoneIfNoHostSawItStep` is expected to fail.

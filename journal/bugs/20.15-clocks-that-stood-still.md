@@ -33,6 +33,8 @@ The readings are those in the heartbeats that every reply waited for already, so
 
 ## What it costs
 
+The first of these has since been [narrowed](21.71-an-outvoted-clock.md), and the second [removed](21.72-a-write-that-did-not-wait.md).
+
 - While only two machines can be heard and one's clock is over a second ahead of the other's, a command that starts a life gets `TRYAGAIN`. So does one that meets a key which has ended by the faster.
   A clock that steps back is still outvoted. To make this rare, a host that sees clocks differ links to other machines. Two tests of `OneWrongClock` had expected a value there, and now expect the refusal.
 - A write that used the time gets `outcome unknown` if the links to its peers become over about 50 ms slower just as it runs, and stay so for 2 s. A write that did not use the time no longer fails after a standstill.

@@ -23,4 +23,6 @@ So whatever they may have kept, they can't repeat it, and must [say that it is u
 When etcd returns, the figure is the one from before the outage. A later one would have to come from the hosts that saw it, and those may be the ones that are away: a catalog and three dead hosts look the
 same whether they died before a purge or after it. Peers could pass on some figures when only one host is away, but the promise would still not hold, and each would need a proof that this host had not started since.
 
+Both figures are true: the later one claims less. Showing none without etcd would only move the fall, to the moment that etcd goes. `test_nor_is_one_that_was_shown_while_etcd_was_down` is expected to fail.
+
 An empty database is purged through now, which no clock may vouch for in the catalog. So it is noted only about once an interval.

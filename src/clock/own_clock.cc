@@ -20,7 +20,11 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   const bool drifted =
       !doubted_ && boot_time < believed_ && believed_ - boot_time <= unread - AtLeast(unread);
   if (Agree(boot_time, believed_) || drifted || (same_step && now - doubted_->seen >= kDoubt)) {
-    if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
+    if (!Agree(boot_time, believed_)) {
+      error_ += boot_time - believed_;
+      stepped_ += boot_time - believed_;
+    }
+    if (stepped_ <= kLeastStep) unleapt_ = wall;
     believed_ = boot_time;
     doubted_.reset();
   } else if (!same_step) {
@@ -31,12 +35,16 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   return {earliest + now.time_since_epoch(), latest + now.time_since_epoch()};
 }
 
+Leap OwnClock::Leapt(Uptime now, Instant wall) {
+  const Instant latest = Read(now, wall).latest;
+  const Duration length = stepped_ + (latest - now.time_since_epoch() - believed_);
+  return length > kLeastStep ? Leap{unleapt_, length} : Leap{};
+}
+
 void OwnClock::Compare(Uptime now, Instant wall, std::span<const Reading> others) {
   const Instant own = Read(now, wall).earliest;
   if (doubted_ || others.empty()) return;
-  const auto agrees = [own](const Reading& other) {
-    return own >= other.earliest - kTolerance && own <= other.latest + kTolerance;
-  };
+  const auto agrees = [own](const Reading& other) { return other.AgreesWith(own); };
   if (std::ranges::any_of(others, agrees)) {
     seconded_ = true;
     error_ = {};

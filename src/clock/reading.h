@@ -25,6 +25,11 @@ constexpr Duration AtMost(Duration time) { return time * 9 / 8 + kInstant; }
 
 // A time lies between these.
 struct Reading {
+  // Whether this clock and one that reads `time` may both be right.
+  [[nodiscard]] bool AgreesWith(Instant time) const {
+    return time >= earliest - kTolerance && time <= latest + kTolerance;
+  }
+
   Instant earliest{};
   Instant latest{};
 };

@@ -672,10 +672,21 @@ Result<> Attempt::CheckAlive() const {
   if (lag_ < 0s && last_expired_ > ToExpiry(journal.KeyNow())) {
     return Fail(ErrorKind::kUnavailable, "the database went back to its clock during the command");
   }
-  if (series_.upkeep) return {};
-  if (lag_ <= kUnnoticedLag || first_to_expire_ > ToExpiry(now_ + lag_ - kUnnoticedLag)) return {};
+  if (!MayHaveMetAnExpiredKey()) return {};
   Rare<"engine: a key may have expired while clocks disagree">();
   return ClocksDiffer("tell whether a key has expired", lag_);
+}
+
+bool Attempt::MayHaveMetAnExpiredKey() const {
+  return !series_.upkeep && lag_ > kUnnoticedLag &&
+         first_to_expire_ <= ToExpiry(now_ + lag_ - kUnnoticedLag);
+}
+
+std::optional<Duration> Attempt::DoubtEndsIn() const {
+  if (lag_ > clock::kSlack || !MayHaveMetAnExpiredKey() || time_use_.continues_count()) {
+    return std::nullopt;
+  }
+  return clock::AtMost(first_to_expire_ - now_);
 }
 
 Instant Attempt::RightUntil() const {

@@ -156,6 +156,8 @@ class Attempt final : public Transaction, public internal::Linked {
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
   // it stores could not be kept.
   [[nodiscard]] Result<> CheckAlive() const;
+  // If that doubt is slight, as between distant hosts: how long until the key has surely expired.
+  [[nodiscard]] std::optional<Duration> DoubtEndsIn() const;
   // Its result is right if its request came by this time of day. Instant::max() if by any.
   [[nodiscard]] Instant RightUntil() const;
   // Fails unless they bear that out.
@@ -191,6 +193,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<Result<std::optional<Value>>> Read(FamilyIndex family, std::string_view key,
                                           Expiry expired_after);
   void RestartLives();
+  [[nodiscard]] bool MayHaveMetAnExpiredKey() const;
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);

@@ -232,6 +232,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
   using enum Verdict::Step;
   Turn turn(context);
+  Duration doubted{};
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
@@ -288,6 +289,15 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (verdict.step == kRefuse) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
+    }
+    if (const std::optional<Duration> doubt = attempt.DoubtEndsIn();
+        verdict.step == kLog && doubt &&
+        (doubted += *doubt + attempt.Age()) <= kLongestToRunTwice) {
+      Rare<"engine: a transaction waits for a key to have surely expired">();
+      turn.Give();
+      series.hold = Hold::kNobody;
+      co_await io::Sleep(context.shared.runtime, *doubt);
+      continue;
     }
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();

@@ -9,6 +9,7 @@
 
 #include "catalog/load.h"
 #include "catalog/records.h"
+#include "clock/leap.h"
 #include "engine/manifest.h"
 #include "engine/report.h"
 #include "engine/shared.h"
@@ -113,6 +114,7 @@ enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 
 struct ReplicaReport {
   static constexpr std::size_t kFieldsInV3 = 23;
+  static constexpr std::size_t kFieldsInV4 = 24;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -143,6 +145,7 @@ struct ReplicaReport {
   std::optional<Instant> unstepped_time;
   // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
   bool unchecked = false;
+  clock::Leap leap;  // Of the only machine's clock. From format 5.
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

@@ -48,6 +48,10 @@ void DescribeClock(const Replica& replica, ReplicaReport& report) {
     report.unchecked = replication::SourceOf(replica.record(), replica.context().directory) !=
                        clock::Source::kSeveralMachines;
   }
+  const replication::Context& context = replica.context();
+  if (context.links.one_machine()) {
+    report.leap = context.links.clock().Leapt(context.runtime.Now(), context.runtime.WallTime());
+  }
 }
 
 ReplicaReport Describe(const Replica& replica, bool with_record) {

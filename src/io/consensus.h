@@ -59,6 +59,11 @@ class Consensus {
     std::optional<Instant> certificate_ends;
   };
 
+  struct MemberClock {
+    std::string address;
+    Instant second;  // Rounded down.
+  };
+
   virtual ~Consensus() = default;
 
   virtual Task<Result<Value>> Get(std::string key) = 0;
@@ -88,6 +93,8 @@ class Consensus {
 
   // Asks each by itself.
   virtual Task<std::vector<Member>> Members() { co_return {}; }
+  // Of those that answer within the limit.
+  virtual Task<std::vector<MemberClock>> ReadClocks(Duration /*limit*/) { co_return {}; }
 };
 
 }  // namespace neap::io

@@ -34,6 +34,7 @@ class Etcd final : public io::Consensus {
 
   void CheckWatches() override { gateway_.CheckStreams(); }
   Task<std::vector<Member>> Members() override;
+  Task<std::vector<MemberClock>> ReadClocks(Duration limit) override;
   [[nodiscard]] bool frozen() const override { return gateway_.frozen(); }
 
   // The first of the certificates that members have shown this node.

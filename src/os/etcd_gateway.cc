@@ -4,6 +4,8 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
+
 #include "io/consensus.h"
 #include "os/http_socket.h"
 #include "os/network.h"
@@ -112,6 +114,19 @@ Task<Result<Json>> EtcdGateway::Ask(std::size_t endpoint, std::string path) {
   Line line = Open(endpoint);
   const Json nothing = Json::object();
   co_return co_await io::WithTimeout(runtime_, kAskLimit, Exchange(line, path, nothing));
+}
+
+Task<Result<Instant>> EtcdGateway::AskTime(std::size_t endpoint, Duration limit) {
+  Line line = Open(endpoint);
+  Send(line, "/v3/maintenance/status", Json::object());
+  http::response_parser<http::string_body> parser;
+  NEAP_CO_TRY(co_await io::WithTimeout(runtime_, limit, line.socket->Read(parser)));
+  const std::string date(parser.get()[http::field::date]);
+  std::tm time{};
+  if (strptime(date.c_str(), "%a, %d %b %Y %T GMT", &time) == nullptr) {
+    co_return Fail(ErrorKind::kInvalid, "etcd's reply has no date");
+  }
+  co_return Instant(std::chrono::seconds(timegm(&time)));
 }
 
 Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,

@@ -46,6 +46,8 @@ class EtcdGateway {
 
   // Asks that very member, over a connection of its own.
   Task<Result<Json>> Ask(std::size_t endpoint, std::string path);
+  // Likewise for its clock, rounded down to the second.
+  Task<Result<Instant>> AskTime(std::size_t endpoint, Duration limit);
   [[nodiscard]] const std::vector<Endpoint>& endpoints() const { return endpoints_; }
   // By endpoint, as each member that has answered last showed it.
   [[nodiscard]] const std::map<std::size_t, Instant>& certificates_end() const {

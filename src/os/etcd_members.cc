@@ -50,6 +50,19 @@ Task<std::vector<Etcd::Member>> Etcd::Members() {
   return WhenAll(std::move(members));
 }
 
+Task<std::vector<Etcd::MemberClock>> Etcd::ReadClocks(Duration limit) {
+  std::vector<Task<Result<Instant>>> asked;
+  while (asked.size() < gateway_.endpoints().size()) {
+    asked.push_back(gateway_.AskTime(asked.size(), limit));
+  }
+  const std::vector<Result<Instant>> times = co_await WhenAll(std::move(asked));
+  std::vector<MemberClock> clocks;
+  for (std::size_t i = 0; i < times.size(); ++i) {
+    if (times[i]) clocks.push_back({gateway_.endpoints()[i].address, *times[i]});
+  }
+  co_return clocks;
+}
+
 std::optional<Instant> Etcd::CertificateEnds() const {
   std::optional<Instant> first;
   for (const auto& [endpoint, ends] : gateway_.certificates_end()) {

@@ -56,6 +56,7 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
     setback_ = std::max(setback_, testimony.setback);
+    if (testimony.leap.length > 0s) leaps_.push_back(testimony.leap);
     // The step counts unless some other clock is nearer to the old reading than to the new.
     if (const auto old = testimony.unstepped;
         old && testimony.clock && *old - clocks.back() > clocks.back() - *testimony.clock) {
@@ -97,6 +98,12 @@ Instant Account::Proved(const Line& line) const {
   return unchecked_ || Ahead(line.through) ? kUnknown : setback_.Discount(line.through);
 }
 
+Instant Account::LessLeaps(Instant through) const {
+  Instant least = through;
+  for (const clock::Leap& leap : leaps_) least = std::min(least, leap.Discount(through));
+  return least;
+}
+
 bool Account::AnyAhead() const {
   return std::ranges::any_of(lines_, [this](const Line& line) { return Ahead(line.through); });
 }
@@ -110,7 +117,7 @@ bool Account::AnyDiscounted() const {
 Instant Account::Through() const {
   Instant least = now_;
   for (const Line& line : lines_) least = std::min(least, Proved(line));
-  return least;
+  return LessLeaps(least);
 }
 
 Instant Account::Through(const NodeName& host) const {
@@ -118,7 +125,7 @@ Instant Account::Through(const NodeName& host) const {
   for (const Line& line : lines_) {
     if (line.host == host) least = std::min(least, Proved(line));
   }
-  return least;
+  return LessLeaps(least);
 }
 
 std::vector<Line> Account::Behind(Instant target) const {

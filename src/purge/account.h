@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/records.h"
+#include "clock/leap.h"
 #include "clock/setback.h"
 #include "purge/places.h"
 
@@ -22,6 +23,7 @@ struct Testimony {
   clock::Setback setback;
   std::optional<Instant> unstepped;  // What its clock would read, but for a step that is in doubt.
   bool unchecked = false;  // Its times go by one clock, and it can't tell if that was set back.
+  clock::Leap leap;
 };
 
 // One place on one host. Its times go by the database's.
@@ -73,6 +75,8 @@ class Account {
 
  private:
   [[nodiscard]] Instant Proved(const Line& line) const;
+  // Lateness is a difference between two readings of one clock, so only claims allow for leaps.
+  [[nodiscard]] Instant LessLeaps(Instant through) const;
   [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
 
   std::vector<Line> lines_;
@@ -82,6 +86,7 @@ class Account {
   Instant at_latest_;
   Instant horizon_ = Instant::max();
   clock::Setback setback_;
+  std::vector<clock::Leap> leaps_;
   bool unchecked_ = false;  // Its times go by one clock, and no holder that answered can check it.
   std::optional<Instant> undated_;
   Instant created_;

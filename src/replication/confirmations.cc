@@ -33,13 +33,21 @@ Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premis
   if (premise.until == Instant::max() || followers_.by_own_clock()) return {};
   const clock::Moment now = ReadClocks(context_.runtime);
   const Witnesses others = followers_.OtherClocks(now.uptime);
-  if (others.links().empty() && !Answered(mark)) return {.lacking = 1, .link_awaited = true};
+  // Its own clock is enough only while the replicas that confirmed it are all on its machine.
+  if (others.links().empty() &&
+      (!Answered(mark) || !followers_.Present() || followers_.AwaitsAClock())) {
+    return {.lacking = 1, .link_awaited = true};
+  }
+  const Arbiter& arbiter = context_.commons.arbiter;
   Votes votes{.lacking = others.links().empty() ? 1 : 2};
-  if (premise.came.wall <= premise.until) --votes.lacking;
+  if (arbiter.CorrectOwn({premise.came.wall, premise.came.wall}).latest <= premise.until)
+    --votes.lacking;
   for (Link* const link : others.links()) {
+    clock::Sample sample = link->sample();
+    sample.clock = arbiter.Correct(*link, sample.clock);
     if (const bool fresh = link->answered_beat() >= mark; !fresh) {
       votes.undecided.push_back(link);
-    } else if (BearsOut(link->sample(), premise, now)) {
+    } else if (BearsOut(sample, premise, now)) {
       --votes.lacking;
     }
   }
@@ -78,6 +86,9 @@ void Confirmations::ListenToClocks() {
 void Confirmations::Ask(Beat mark, Instant right_until, std::function<void(bool)> told) {
   const clock::Premise premise{ReadClocks(context_.runtime), right_until};
   Ask(mark);
+  if (followers_.Alone()) {
+    for (Link* const link : Poll(mark, premise).undecided) link->Want(mark);
+  }
   if (Answered(mark)) return told(Confirmed(mark, premise));
   askers_.push_back({mark, premise, premise.came.uptime + kConfirmPatience, std::move(told)});
   if (!impatience_.pending()) impatience_.Set(kConfirmPatience, [this] { TellOverdue(); });

@@ -13,10 +13,12 @@
 #include "engine/engine.h"
 #include "files/file_store.h"
 #include "log/log.h"
+#include "replication/arbiter.h"
 #include "replication/catalog_confirmer.h"
 #include "replication/counters.h"
 #include "replication/crowd.h"
 #include "replication/links.h"
+#include "replication/neighbours.h"
 #include "replication/reclaimer.h"
 #include "rpc/dialer.h"
 
@@ -72,6 +74,8 @@ struct Commons {
   // the network.
   rpc::Dialer detouring{services.runtime, services.network};
   Reclaimer reclaimer{services.runtime};
+  Neighbours neighbours{services.self, services.runtime, services.directory, links};
+  Arbiter arbiter{*this};
 
   // After a power loss every replica wants an election. All at once, their polls would time out.
   Semaphore elections{512};

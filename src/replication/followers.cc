@@ -77,23 +77,39 @@ void Followers::Renew(Uptime now) const {
   }
 }
 
+bool Followers::by_own_clock() const {
+  return quorum_ == 1 && context_.commons.neighbours.links().empty();
+}
+
 Witnesses Followers::OtherClocks(Uptime now) const {
-  Witnesses witnesses(context_.links, now);
+  Witnesses witnesses(context_.links, now, &context_.commons.arbiter);
   for (const Follower& follower : followers_) witnesses.Hear(*follower.shared_link());
+  for (const std::shared_ptr<Link>& link : context_.commons.neighbours.links()) {
+    if (witnesses.clocks().size() < 2) witnesses.Hear(*link);
+  }
   witnesses.Complete();
   return witnesses;
 }
 
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
-  if (by_own_clock()) return {context_.runtime.WallTime(), context_.runtime.WallTime()};
+  const Arbiter& arbiter = context_.commons.arbiter;
   const Uptime now = context_.runtime.Now();
-  const clock::Reading reading = own.Read(now, context_.runtime.WallTime());
+  const Instant wall = context_.runtime.WallTime();
+  const auto only_clock = [&](const clock::Reading& time) {
+    estimate = {time.earliest, now};
+    return time;
+  };
+  if (by_own_clock()) return only_clock({wall, wall});
+  const clock::Reading reading = arbiter.CorrectOwn(own.Read(now, wall));
   const auto heard = [](const Follower& follower) { return follower.link().channel() != nullptr; };
-  if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {});
+  if (quorum_ > 1 && std::ranges::none_of(followers_, heard))
+    return estimate.Hear(now, reading, {});
   const Witnesses witnesses = OtherClocks(now);
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
+  if (quorum_ == 1) return only_clock(arbiter.CorrectOwn({wall, wall}));
   // Left on one machine, it has that one's clock, and what that would read without its error.
-  const clock::Reading other{reading.earliest - own.error(), reading.latest - own.error()};
+  const Duration error = arbiter.own() != nullptr ? Duration::zero() : own.error();
+  const clock::Reading other{reading.earliest - error, reading.latest - error};
   return estimate.Hear(now, reading, {&other, 1});
 }
 

@@ -45,8 +45,12 @@ class Followers {
   // Call it for each read by lease. See Link::Renew.
   void Renew(Uptime now) const;
   // Whether the database goes by this host's clock alone, and if not, by which others.
-  [[nodiscard]] bool by_own_clock() const { return quorum_ == 1; }
+  [[nodiscard]] bool by_own_clock() const;
   [[nodiscard]] Witnesses OtherClocks(Uptime now) const;
+  // Whether it has one replica, and a link to another machine may be about to come up.
+  [[nodiscard]] bool AwaitsAClock() const {
+    return quorum_ == 1 && context_.commons.neighbours.Awaited();
+  }
   // The true time lies between these, if at most one clock is wrong, and this host's have not stood
   // still since it heard the others.
   [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;

@@ -57,6 +57,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 }
 
 Task<> Primary::Start(const Uptime& lease_over) {
+  if (Quorum(store_.record()) == 1) co_await context_.commons.neighbours.Await();
   co_await Committed(first_index_);
   const bool had_parts = co_await Replay();
   while (context_.runtime.Now() < lease_over) {

@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookEveryWhileHeld = 100ms;
+constexpr Duration kIdleRead = 2s;
 constexpr Duration kRetry = 1s;
 // By then every peer has been asked for its clock again.
 constexpr Duration kPeersHeard = (kTicksPerPing + 2) * kTick;
@@ -133,22 +134,30 @@ clock::Look PrimaryClock::Look() const {
 
 void PrimaryClock::Review() {
   if (!time_) return;
+  // An idle lone replica does nothing but this, and would not learn that it can't serve.
+  const Uptime now = context_.runtime.Now();
+  if (followers_.Alone() && now >= context_.commons.catalog_confirmer.lease_until() + kIdleRead) {
+    followers_.Renew(now);
+  }
   const clock::Look look = Look();
   time_->Check(look);
   Conclude(look);
 }
 
 bool PrimaryClock::Unsettled() {
-  return time_ && Quorum(store_.record()) > 1 && (JustSteppedBack() || JustGrewVague());
+  return time_ && !followers_.by_own_clock() && (JustSteppedBack() || JustGrewVague());
 }
 
 // Of two clocks the faster counts, as it does for a life's start, and of more the second fastest.
 Duration PrimaryClock::WaitFor(Instant time) {
   const Uptime now = context_.runtime.Now();
-  std::vector clocks{context_.links.clock().Read(now, context_.runtime.WallTime()).latest};
+  const Arbiter& arbiter = context_.commons.arbiter;
+  const clock::Reading own = context_.links.clock().Read(now, context_.runtime.WallTime());
+  std::vector clocks{arbiter.CorrectOwn(own).latest};
   const Witnesses others = followers_.OtherClocks(now);
   for (const Link* const link : others.links()) {
-    clocks.push_back(link->sample().clock.latest + (now - link->sample().answered));
+    const clock::Sample& sample = link->sample();
+    clocks.push_back(arbiter.Correct(*link, sample.clock).latest + (now - sample.answered));
   }
   std::ranges::sort(clocks, std::greater());
   const Duration left = time - clocks[clocks.size() > 2 ? 1 : 0];

@@ -11,7 +11,8 @@ void Witnesses::Hear(Link& link) {
     return;
   }
   heard_.push_back(&link);
-  clocks_.push_back(link.Clock(now_));
+  const clock::Reading reading = link.Clock(now_);
+  clocks_.push_back(arbiter_ != nullptr ? arbiter_->Correct(link, reading) : reading);
 }
 
 void Witnesses::Complete() {

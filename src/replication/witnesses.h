@@ -6,13 +6,16 @@
 #include <boost/container/small_vector.hpp>
 #include <span>
 
+#include "replication/arbiter.h"
 #include "replication/links.h"
 
 namespace neap::replication {
 
 class Witnesses {
  public:
-  Witnesses(const Links& links, Uptime now) : links_(links), now_(now) {}
+  // With an arbiter, clocks() are less any error that it knows of.
+  Witnesses(const Links& links, Uptime now, const Arbiter* arbiter = nullptr)
+      : links_(links), now_(now), arbiter_(arbiter) {}
 
   // It counts if it is up, and its clock is neither this host's nor one that was heard already.
   void Hear(Link& link);
@@ -27,6 +30,7 @@ class Witnesses {
  private:
   const Links& links_;
   Uptime now_;
+  const Arbiter* arbiter_;
   boost::container::small_vector<Link*, 4> heard_;
   boost::container::small_vector<clock::Reading, 4> clocks_;
 };

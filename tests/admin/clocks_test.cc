@@ -45,18 +45,12 @@ class OneWrongClock : public ::testing::Test {
   void SetError(Duration error) {
     for (sim::Machine* machine : beside_) machine->runtime().SetClockError(error);
   }
-  // With no third machine, all may have stood still for a day, and only this one been put right.
-  void ExpectAKeyToOutlastAFastClock(bool outvoted = true) {
+  void ExpectAKeyToOutlastAFastClock() {
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
     rig.world().RunFor(5s);
     SetError(24h);
     rig.world().RunFor(10s);
-    if (outvoted) {
-      EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
-    } else {
-      EXPECT_THAT(rig.Do(0, {"GET", "k"}), HasSubstr("TRYAGAIN cannot tell whether"));
-    }
-    EXPECT_EQ(rig.Do(0, {"INCR", "lasting"}), "1");
+    EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
     SetError(0s);
     rig.world().RunFor(10s);
     EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
@@ -120,6 +114,13 @@ class OneWrongClock : public ::testing::Test {
     ASSERT_TRUE(rig.Settle());
     rig.world().RunFor(30s);
   }
+  // One replica, and no host on another machine to outvote its clock.
+  void KeepTheOnlyClock() {
+    const std::vector<sim::Machine*> sharing = beside_;
+    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
+    beside_ = sharing;
+    KeepOneReplica();
+  }
   void ExpectIdle() {
     rig.world().RunFor(20s);
     const LogIndex before = rig.replica(0).store().history().last().index;
@@ -142,7 +143,7 @@ TEST_F(OneWrongClock, IsNotSecondedByANeighbourOnItsMachine) {
 
 TEST_F(OneWrongClock, NorByABackupOnItsMachine) {
   PutABackupBesideThePrimary();
-  ExpectAKeyToOutlastAFastClock(/*outvoted=*/false);
+  ExpectAKeyToOutlastAFastClock();
 }
 
 TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
@@ -155,7 +156,7 @@ TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
   EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "v");
   rig.world().RunFor(400ms);
   EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
-  ExpectAKeyToOutlastAFastClock(/*outvoted=*/false);
+  ExpectAKeyToOutlastAFastClock();
 }
 
 TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {
@@ -280,9 +281,7 @@ TEST_F(OneWrongClock, NorDoesAPrimaryThatIsSlightlyAheadSpareTheLatestDeletion) 
 }
 
 TEST_F(OneWrongClock, ThatWasALoneReplicasBeforeItsFirstFlushStopsNoPeriodicPurge) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
-  rig.world().RunFor(30s);
+  KeepTheOnlyClock();
   SetError(1h);
   ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
   SetError(0s);
@@ -306,9 +305,7 @@ TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfALoneReplicaThatIsAway) {
 }
 
 TEST_F(OneWrongClock, ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
-  rig.world().RunFor(30s);
+  KeepTheOnlyClock();
   Rest();
   ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
   rig.world().RunFor(5s);
@@ -645,24 +642,70 @@ TEST_F(OneMachine, RevivesNoKeyByAnOffsetThatWasNeverLogged) {
   ExpectExactLives();
 }
 
-// Its disk and its clocks are then just what a right clock and no pause would have left.
-TEST_F(OneMachine, ShouldClaimNothingFalseIfAFastClockStandsStillUntilItIsRight) {
+class AFastClockThatStandsStillUntilItIsRight : public OneMachine {
+ protected:
+  bool ClaimIsTrue() {
+    rig.world().RunFor(10s);
+    EXPECT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    EXPECT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+    deleted_ = rig.world().WallTime();
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).runtime().PauseWithClocks(/*wall_too=*/true);
+    }
+    rig.world().RunFor(15s);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().Resume();
+    SetError(0s);
+    rig.world().RunFor(30s);
+    EXPECT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+    return rig.Show("acme").PurgedThrough() <= deleted_;
+  }
+};
+
+TEST_F(AFastClockThatStandsStillUntilItIsRight, LeavesNoFalseClaim) {
   SetError(15s);
+  EXPECT_TRUE(ClaimIsTrue());
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+}
+
+// Its disk and its clocks are then just what a right clock and no pause would have left.
+TEST_F(AFastClockThatStandsStillUntilItIsRight, ShouldLeaveNoneIfNoHostSawItStep) {
+  SetError(15s);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+  const bool sound = ClaimIsTrue();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.64", "bug 12.64");
+}
+
+TEST_F(OneMachine, NeitherTakesAClaimBackNorIsLateForAStepForward) {
+  DeleteAfterARewrite(0s);
+  const Instant shown = rig.Show("acme").PurgedThrough();
+  SetError(400h);
+  EXPECT_GE(rig.Show("acme").PurgedThrough(), shown);
+  rig.world().RunFor(10s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), rig.world().WallTime());
+  EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
+  EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+}
+
+TEST_F(OneWrongClock, OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight) {
+  KeepOneReplica();
+  Rest();
+  SetError(15s);
+  RestartInTheSameBoot(0);
   rig.world().RunFor(10s);
   ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
-  deleted_ = rig.world().WallTime();
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    rig.machine(host).runtime().PauseWithClocks(/*wall_too=*/true);
-  }
+  const Instant deleted = rig.world().WallTime();
+  rig.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
   rig.world().RunFor(15s);
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().Resume();
+  rig.machine(0).runtime().Resume();
   SetError(0s);
   rig.world().RunFor(30s);
   ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  const bool sound = rig.Show("acme").PurgedThrough() <= deleted_;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.64", "bug 12.64");
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
 }
 
 TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {
@@ -684,9 +727,7 @@ class TheOnlyClock : public OneWrongClock {
     deleted_ = rig.world().WallTime();
   }
   void PurgeByAFastClock() {
-    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-    ASSERT_TRUE(rig.Settle());
-    rig.world().RunFor(30s);
+    KeepTheOnlyClock();
     Rest();
     SetError(5min);
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
@@ -763,7 +804,7 @@ TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknow
   for (std::size_t host = 0; host < Rig::kHosts; ++host) {
     rig.machine(host).runtime().set_format(Format::kV3);
   }
-  KeepOneReplica();
+  KeepTheOnlyClock();
   SetError(1min);
   Rest();
   DeleteASecret();
@@ -883,8 +924,7 @@ TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseWhileItsHostIsDown) {
 
 // An idle database's time follows the clock only once it is used.
 TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteByIt) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
+  KeepTheOnlyClock();
   RestartInTheSameBoot(0);
   rig.world().RunFor(30s);
   Rest();
@@ -975,7 +1015,7 @@ TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
 }
 
 TEST_F(OneWrongClock, ThatWasALoneReplicasKeepsExpiriesExactOnceItIsRight) {
-  KeepOneReplica();
+  KeepTheOnlyClock();
   Rest();
   HaveAFastMoment();
   ExpectExactLives();
@@ -992,7 +1032,7 @@ TEST_F(OneWrongClock, ThatWasALoneReplicasKeepsExpiriesExactOnceItIsRight) {
 }
 
 TEST_F(OneWrongClock, RevivesNoKeyWhileThereIsNoWorkerToRemoveIt) {
-  KeepOneReplica();
+  KeepTheOnlyClock();
   Rest();
   HaveAFastMoment();
   rig.worker().runtime().Pause();

@@ -1,4 +1,6 @@
 // A purge names the folders that once held its database, unless their hosts have just read them.
+#include <gtest/gtest-spi.h>
+
 #include "admin/sight.h"
 #include "catalog/layout.h"
 #include "tests/admin/lost_catalog.h"
@@ -95,6 +97,40 @@ TEST_F(UnreadTest, ASilentFormerHolderIsNamedAndAHostThatNeverHeldItIsNot) {
   StartOn({0});
   EXPECT_THAT(Named(), IsEmpty());
   EXPECT_THAT(rig.Search("secret-"), IsEmpty());
+}
+
+class AnUnreadFolder : public UnreadTest {
+ protected:
+  // The secrets have been overwritten by now.
+  bool ClaimIsTrue() {
+    const Instant overwritten = world.WallTime();
+    world.RunFor(1s);
+    EXPECT_THAT(Named(), Not(IsEmpty()));
+    EXPECT_THAT(machine.disk().Search("secret-"), Not(IsEmpty()));
+    return rig.Show("acme").PurgedThrough() <= overwritten;
+  }
+};
+
+TEST_F(AnUnreadFolder, ShouldCountIfItWentBackAndItsHostIsSilent) {
+  MoveOffAndGoBack();
+  const bool sound = ClaimIsTrue();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 4.1", "bug 4.1");
+}
+
+TEST_F(AnUnreadFolder, ShouldCountIfItWentBackAndCannotBeRead) {
+  StartOn({0, 1});
+  MoveOffAndGoBack();
+  machine.disk().conditions().read_error_chance = 1;
+  StartOn({0, 1});
+  const bool sound = ClaimIsTrue();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.20", "bug 9.20");
+}
+
+TEST_F(AnUnreadFolder, ShouldCountIfItsHostHasMovedToACopy) {
+  StartOnACopy(0, 1);
+  rig.Fill(0, Rig::kKeys, "later");
+  const bool sound = ClaimIsTrue();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.8", "bug 12.8");
 }
 
 TEST_F(UnreadTest, SoIsOneThatRunsWithoutTheCatalog) {

@@ -87,7 +87,7 @@ def test_the_dashboard_gives_no_age_for_a_figure_that_is_late_and_unknown(start_
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 4.10: it can't be upheld without etcd", strict=False)
+@pytest.mark.xfail(reason="bug 4.10: it can't be upheld without etcd", strict=True)
 def test_nor_is_one_that_was_shown_while_etcd_was_down(start_cluster):
     cluster, requested = request_a_purge(start_cluster)
     cluster.kill("etcd")

@@ -61,6 +61,8 @@ TEST_P(TwoClocks, OneThatIsFarSlowShortensNoLife) {
 }
 
 TEST_P(TwoClocks, OneThatRunsAheadLengthensNoLife) {
+  cluster_.worker().Kill();
+  world_.consensus().SetOwnClock(false);
   Upset(0s);
   world_.RunFor(5s);
   ASSERT_EQ(Do({"SET", "lasting", "v", "EX", "100"}), "OK");
@@ -71,6 +73,20 @@ TEST_P(TwoClocks, OneThatRunsAheadLengthensNoLife) {
   EXPECT_EQ(Do({"GET", "lasting"}), "v");
   cluster_.machine(wrong_).runtime().SetClockError(0s);
   world_.RunFor(3s);
+  ExpectWholeLife(100ms);
+}
+
+TEST_P(TwoClocks, AreJudgedByAWorker) {
+  world_.consensus().SetOwnClock(false);
+  Upset(24h);
+  world_.RunFor(10s);
+  ExpectWholeLife(100ms);
+}
+
+TEST_P(TwoClocks, OrByEtcd) {
+  cluster_.worker().Kill();
+  Upset(24h);
+  world_.RunFor(10s);
   ExpectWholeLife(100ms);
 }
 
@@ -148,6 +164,8 @@ TEST(Clocks, EntriesThatWereDeliveredByAFastOneCanBeClaimedOnceItIsRight) {
   Cluster cluster;
   cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
   ASSERT_TRUE(cluster.Settle());
+  for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+  cluster.world().RunFor(3s);
   cluster.machine(0).runtime().SetClockError(1h);
   ASSERT_EQ(cluster.Do(0, {"XGROUP", "CREATE", "jobs", "g", "$", "MKSTREAM"}), "OK");
   ASSERT_EQ(cluster.Do(0, {"XADD", "jobs", "1", "f", "v"}), "1-0");

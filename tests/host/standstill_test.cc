@@ -20,14 +20,23 @@ constexpr Duration kLife = 1h;
 
 std::string Milliseconds(Duration time) { return std::to_string(time / 1ms); }
 
-// Host 0 leads, and host 3 has no replica. Answers are judged by the true time.
+// Host 0 leads, and host 3 has no replica. Only hosts have clocks. Answers are judged by the true
+// time.
 class Scene {
  public:
-  explicit Scene(std::size_t hosts, std::uint64_t seed = 1) : cluster(hosts, seed) {}
+  explicit Scene(std::size_t hosts, std::uint64_t seed = 1) : cluster(hosts, seed) {
+    world.consensus().SetOwnClock(false);
+    cluster.worker().Kill();
+  }
 
   sim::Runtime& runtime(std::size_t host) { return cluster.machine(host).runtime(); }
   void SetLatency(std::size_t host, Duration latency) {
     cluster.machine(host).network().conditions().latency = {latency, latency};
+  }
+  void KeepOneReplica() {
+    cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+    ASSERT_TRUE(cluster.Settle());
+    world.RunFor(30s);
   }
   void AwaitService() {
     for (int tries = 0; cluster.Do(0, {"SET", "other", "v"}) != "OK"; ++tries) {
@@ -196,6 +205,15 @@ TEST_F(Standstill, NorByOneThatStoodStillTooAndIsNot) {
   WakeAndExpectRightAnswers({0, 1});
 }
 
+// No program can pass both this and the last.
+TEST_F(Standstill, ShouldNotBeSuspectedOfOneOfTheLastTwoClocksThatLeaps) {
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).SetClockError(5s);
+  const int answered = AskAndJudge();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.71", "bug 21.71");
+}
+
 TEST_F(Standstill, NorByBeingThatOfEveryMachine) {
   Prepare(5s);
   for (const std::size_t host : {0, 1, 2}) runtime(host).PauseWithClocks();
@@ -209,6 +227,39 @@ TEST_F(Standstill, NorByAnswersThatAreDelayedForAsLong) {
   world.RunFor(600ms);
   for (const std::size_t host : {1, 2}) SetLatency(host, 700ms);
   WakeAndExpectRightAnswers();
+}
+
+TEST(AStandstill, IsNotHiddenByAnswersThatAreDelayedAndThenLost) {
+  for (const bool lone : {false, true}) {
+    Scene scene(3);
+    if (lone) scene.KeepOneReplica();
+    scene.Prepare(50ms);
+    scene.runtime(0).PauseWithClocks(/*wall_too=*/true);
+    scene.world.RunFor(600ms);
+    for (const std::size_t host : {1, 2}) scene.SetLatency(host, 700ms);
+    scene.Ask();
+    scene.runtime(0).Resume();
+    scene.world.RunFor(400ms);
+    for (const std::size_t host : {1, 2}) scene.runtime(host).Pause();
+    scene.Judge();
+    for (const std::size_t host : {1, 2}) {
+      scene.SetLatency(host, 1ms);
+      scene.runtime(host).Resume();
+    }
+    scene.world.RunFor(10s);
+    EXPECT_EQ(scene.AskAndJudge(), 2);
+    scene.ExpectWholeLocks();
+  }
+}
+
+TEST(DistantHosts, RefuseNoKeyNearItsEnd) {
+  Scene scene(3);
+  for (const std::size_t host : {0, 1, 2}) scene.SetLatency(host, 150ms);
+  scene.world.RunFor(10s);
+  for (Duration left = 300ms; left < 1500ms; left += 40ms) {
+    scene.Prepare(left);
+    EXPECT_EQ(scene.AskAndJudge(), 2) << left / 1ms;
+  }
 }
 
 TEST_F(Standstill, FailsNoRequestIfTheWallClockIsRightOnWaking) {
@@ -268,13 +319,95 @@ TEST_F(Standstill, NorOfLinksThatAllBecomeSlowerAtOnce) {
   ExpectWholeLocks();
 }
 
-TEST_F(Standstill, ShouldNotBeSuspectedOfAClockThatHasBeenOutvoted) {
+// Whichever clock is fast, and whichever other host then dies.
+TEST(AClockThatHasBeenOutvoted, StopsNothingOnceOnlyTwoAreLeft) {
+  for (const auto& [fast, lost] : {std::pair(1, 2), {0, 2}, {1, 0}, {2, 0}}) {
+    SCOPED_TRACE(fmt::format("{} is fast and {} is lost", fast, lost));
+    Scene scene(3);
+    scene.runtime(fast).SetClockError(1h);
+    scene.world.RunFor(4s);
+    scene.Prepare(30min);
+    scene.cluster.machine(lost).Kill();
+    scene.world.RunFor(1min);
+    EXPECT_EQ(scene.cluster.Do(fast, {"GET", "session"}), "valid");
+    EXPECT_EQ(scene.cluster.Do(fast, {"SET", "lock", "v", "EX", "2"}), "OK");
+    scene.world.RunFor(1900ms);
+    EXPECT_EQ(scene.cluster.Do(fast, {"EXISTS", "lock"}), "1");
+    scene.world.RunFor(200ms);
+    EXPECT_EQ(scene.cluster.Do(fast, {"EXISTS", "lock"}), "0");
+  }
+}
+
+TEST_F(Standstill, IsNotHiddenByAnOutvotedClock) {
   runtime(1).SetClockError(1h);
   world.RunFor(4s);
-  Prepare(30min);
   LoseABackup();
-  const int answered = AskAndJudge();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answered, 2) << "bug 21.71", "bug 21.71");
+  Prepare(50ms);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(700ms);
+  WakeAndExpectRightAnswers({0, 1});
+}
+
+TEST_F(Standstill, NorByOneThatIsPutRightByAsMuchMeanwhile) {
+  runtime(1).SetClockError(5s);
+  world.RunFor(4s);
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  runtime(1).Pause();
+  runtime(1).SetClockError(0s);
+  world.RunFor(5s);
+  WakeAndExpectRightAnswers({0, 1});
+}
+
+class StandstillOfALoneReplica : public Standstill {
+ protected:
+  void SetUp() override { KeepOneReplica(); }
+};
+
+TEST_F(StandstillOfALoneReplica, IsShownByOtherHosts) {
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(5s);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(StandstillOfALoneReplica, AndByTheOnlyOtherThoughThatRestartedInIt) {
+  LoseABackup();
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  cluster.machine(1).Kill();
+  cluster.Start(1);
+  world.RunFor(5s);
+  SetLatency(1, 50ms);
+  WakeAndExpectRightAnswers();
+}
+
+TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
+  Prepare(1s);
+  runtime(0).PauseWithClocks(/*wall_too=*/true);
+  world.RunFor(20s);
+  runtime(0).Resume();
+  world.RunFor(1s);
+  for (const std::size_t host : {1, 2}) runtime(host).Pause();
+  world.RunFor(5s);
+  AskAndJudge();
+  WakeAndExpectRightAnswers({0, 1, 2});
+}
+
+TEST(ALoneReplica, ExpiresNothingByAFastClockThatOthersOutvote) {
+  Scene scene(3);
+  scene.KeepOneReplica();
+  scene.Prepare(30min);
+  scene.runtime(0).SetClockError(1h);
+  for (int start = 0; start < 2; ++start) {
+    for (int i = 0; i < 10; ++i, scene.world.RunFor(1s)) {
+      ASSERT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
+    }
+    scene.cluster.machine(0).Kill();
+    scene.cluster.Start(0);
+    scene.AwaitService();
+  }
 }
 
 TEST(AWriteAfterAStandstill, FindsNoKeyThatEndedInIt) {
@@ -303,7 +436,7 @@ TEST(AWriteAfterAStandstill, BeginsNoLifeBeforeItWasSent) {
   EXPECT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
 }
 
-TEST_F(Standstill, ShouldBeRuledOutWithoutASlowHostThatHasSteppedAside) {
+TEST_F(Standstill, IsRuledOutWithoutASlowHostThatHasSteppedAside) {
   runtime(1).SetClockError(3s);
   for (int i = 0; i < 300; ++i, world.RunFor(100ms)) {
     if (i == 100) SetLatency(2, 200ms);
@@ -312,14 +445,17 @@ TEST_F(Standstill, ShouldBeRuledOutWithoutASlowHostThatHasSteppedAside) {
   ASSERT_THAT(cluster.InSync(), testing::Not(testing::Contains("host-2")));
   const Duration asked = world.elapsed();
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "v", "EX", "100"}), "OK");
-  const Duration took = world.elapsed() - asked;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took / 1ms, 100) << "bug 21.73", "bug 21.73");
+  EXPECT_LT((world.elapsed() - asked) / 1ms, 100);
 }
 
 // In each round any hosts stand still, at most one wall clock is wrong, and backups have faults.
 class RandomStandstills : public testing::TestWithParam<std::uint64_t>, protected Scene {
  protected:
-  RandomStandstills() : Scene(Hosts(), GetParam()) {}
+  RandomStandstills() : Scene(Hosts(), GetParam()) {
+    if (GetParam() % 3 != 0) return;
+    world.consensus().SetOwnClock(true);
+    cluster.StartWorker();
+  }
 
   static std::size_t Hosts() { return 3 + (GetParam() % 2); }
 
@@ -368,6 +504,16 @@ class RandomStandstills : public testing::TestWithParam<std::uint64_t>, protecte
     Judge();
     for (int i = 0; i < 6; ++i, world.RunFor(random_.Between(0ms, 800ms))) AskAndJudge();
   }
+  void RunRounds() {
+    Mend();
+    for (int round = 0; round < 12 && !HasFailure(); ++round) {
+      SCOPED_TRACE(round);
+      Round();
+      Mend();
+      EXPECT_EQ(AskAndJudge(), 2);
+    }
+    ExpectWholeLocks();
+  }
 
  private:
   Random& random_ = world.random();
@@ -376,14 +522,12 @@ class RandomStandstills : public testing::TestWithParam<std::uint64_t>, protecte
 
 TEST_P(RandomStandstills, EndNoLockEarlyAndServeNoExpiredKey) {
   const auto link = cluster.replicas(0).context().links.To(fmt::format("host-{}", Hosts() - 1));
-  Mend();
-  for (int round = 0; round < 12 && !HasFailure(); ++round) {
-    SCOPED_TRACE(round);
-    Round();
-    Mend();
-    EXPECT_EQ(AskAndJudge(), 2);
-  }
-  ExpectWholeLocks();
+  RunRounds();
+}
+
+TEST_P(RandomStandstills, NorOfALoneReplica) {
+  KeepOneReplica();
+  RunRounds();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStandstills, testing::Range<std::uint64_t>(1, 41));

@@ -87,6 +87,13 @@ TEST_F(Subscribers, SoDoesOneWhoseHostsClocksStoodStill) {
 }
 
 TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
+  for (std::size_t host = 1; host <= kForwarder; ++host) {
+    cluster_.machine(host).Kill();
+    Options options = cluster_.OptionsOf(host);
+    options.self.peer = fmt::format("host-0:{}", 10 + host);  // One machine, so none outvotes it.
+    cluster_.Start(host, options);
+    world_.RunFor(20s);
+  }
   cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
   ASSERT_TRUE(cluster_.Settle());
   Tenant& subscriber = Subscribe("news");

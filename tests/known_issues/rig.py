@@ -128,15 +128,6 @@ class Rig(Cluster):
         self.ask(db, [("DEL", pair[0])], family=2, host=host)
         return time.time()
 
-    def stored_secret(self, db):
-        """Creates a database, and returns a key and value that are in its files, among others."""
-        self.create(db)
-        self.fill(db, 200, family=2)
-        pair = self.plant(db)
-        self.flush(db)
-        given(len(self.holders(pair)) >= 2, "the key can't be found on disk")
-        return pair
-
     def flush(self, db):
         self.neap("db", "purge", db, "--wait")
 

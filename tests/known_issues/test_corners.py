@@ -3,10 +3,7 @@
 import contextlib
 import json
 import os
-import struct
-import subprocess
 import time
-from pathlib import Path
 
 import cluster
 from cluster import alive, files, neap, purge_bound, search
@@ -15,42 +12,6 @@ from rig import Rig, given, within
 
 TRIGGER = not os.environ.get("CONTROL")
 RELEASES = os.environ.get("NEAP_RELEASE", "build/release")
-EVERY_NODE = -1
-CLOCKS = Path(__file__).with_name("clocks.c").read_text()
-
-
-class Clocked(Rig):
-    """A cluster whose clocks can be set while it runs. Operators' commands are on its machine."""
-
-    def __init__(self, **flags):
-        super().__init__(**flags)
-        self.env = {"LD_PRELOAD": self.scratch + "/clocks.so", "CLOCKS": self.scratch + "/clocks"}
-        subprocess.run(
-            ["gcc", "-w", "-shared", "-fPIC", "-xc", "-", "-o", self.env["LD_PRELOAD"]],
-            input=CLOCKS,
-            text=True,
-            check=True,
-        )
-        with open(self.env["CLOCKS"], "wb") as f:
-            f.write(bytes(24))
-
-    def set_clocks(self, pid, wall_s=0, others_s=0):
-        with open(self.env["CLOCKS"], "r+b") as f:
-            f.write(struct.pack("3q", pid, int(wall_s * 1e9), int(others_s * 1e9)))
-
-    def neap(self, *args, **options):
-        return neap(*args, env={"NEAP_CLUSTER": self.file, **self.env}, **options)
-
-    @contextlib.contextmanager
-    def standing_still(self, host):
-        """Pauses the host, and its clocks too unless this is the control."""
-        self.pause(host)
-        time.sleep(0.02)
-        began = time.monotonic()
-        yield
-        lost = (time.monotonic() - began) * TRIGGER
-        self.set_clocks(self.node(host)["pid"], -lost, -lost)
-        self.resume(host)
 
 
 @contextlib.contextmanager
@@ -73,30 +34,6 @@ def begun_by(version, c):
             c.create("acme")
             c.settled("acme")
         yield c
-
-
-@open_bug("12.64")
-def test_purged_through_goes_by_a_fast_clock_that_stood_still():
-    """ "`purged_through` never claims too much" (promises.md). The only machine's clock is 15 s
-    fast for a rewrite and a later delete. It is then paused for 15 s with its clocks standing
-    still, and so is right."""
-    with Clocked(interval="7d") as c:
-        c.set_clocks(EVERY_NODE, wall_s=15)
-        time.sleep(3)
-        secret = c.stored_secret("acme")
-        time.sleep(1)
-        deleted = c.delete("acme", secret)
-        c.pause(*c.names())
-        time.sleep(15.1)
-        c.set_clocks(EVERY_NODE, others_s=-15 * TRIGGER)
-        c.resume(*c.names())
-        time.sleep(8)
-        c.settled("acme")
-        claimed, holders = c.show("acme")["purged_through"] or 0, c.holders(secret)
-        assert claimed < deleted or not holders, (
-            f"with the clock right, purged_through is {claimed - deleted:.0f} s past a delete whose"
-            f" value is on {holders}"
-        )
 
 
 def need_a_purge_on_time(first, last):

@@ -109,6 +109,16 @@ struct EtcdTest : OsTest {
   Scope scope;
 };
 
+TEST_F(EtcdTest, TellsTheTimeToTheSecond) {
+  StartCluster(1);
+  Settle("a");
+  const Instant asked = std::chrono::floor<std::chrono::seconds>(runtime().WallTime());
+  const auto clocks = runtime().Run(etcd().ReadClocks(1min));
+  ASSERT_EQ(clocks.size(), 1);
+  EXPECT_GE(clocks[0].second, asked);
+  EXPECT_LE(clocks[0].second, runtime().WallTime());
+}
+
 TEST_F(EtcdTest, SwapsOnlyIfTheGuardHolds) {
   StartCluster(1);
   const std::string binary("\0\xff\n", 3);

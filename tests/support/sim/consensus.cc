@@ -85,6 +85,15 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
   });
 }
 
+Task<std::vector<io::Consensus::MemberClock>> Consensus::ReadClocks(Duration limit) {
+  std::vector<MemberClock> clocks;
+  if (!store_.own_clock_) co_return clocks;
+  const Result<Instant> time = co_await io::WithTimeout(
+      runtime_, limit, Call([this] { return kGenesis + runtime_.timeline().now(); }));
+  if (time) clocks.push_back({"etcd:1", std::chrono::floor<std::chrono::seconds>(*time)});
+  co_return clocks;
+}
+
 Task<Result<std::string>> Consensus::FirstKey(std::string prefix) {
   return Call([this, prefix = std::move(prefix)] {
     const auto first = store_.values_.lower_bound(prefix);

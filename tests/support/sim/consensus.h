@@ -28,6 +28,9 @@ class ConsensusStore {
   // While it is down no machine reaches it.
   void SetDown(bool down) { down_ = down; }
   [[nodiscard]] bool down() const { return down_; }
+  // It is on a machine of its own, whose clock is right. Without that it is no third clock, like
+  // one that runs beside the hosts.
+  void SetOwnClock(bool has_one) { own_clock_ = has_one; }
   // Swaps then wait their turns, and each takes this long.
   void SetSwapCost(Duration cost) { swap_cost_ = cost; }
   // Forgets past changes, which ends the watches that are behind.
@@ -45,6 +48,7 @@ class ConsensusStore {
   std::deque<std::vector<Item>> history_;  // The changes of the last revisions.
   Signal changed_;
   bool down_ = false;
+  bool own_clock_ = true;
   Duration swap_cost_{};
   Duration busy_until_{};
 };
@@ -71,6 +75,7 @@ class Consensus final : public io::Consensus {
                                std::vector<Item> changes) override;
   Task<Error> Watch(std::string prefix, Moment after,
                     std::function<void(const Item&)> changed) override;
+  Task<std::vector<MemberClock>> ReadClocks(Duration limit) override;
 
   [[nodiscard]] Conditions& conditions() { return conditions_; }
   [[nodiscard]] std::uint64_t calls() const { return calls_; }

@@ -38,9 +38,10 @@ Task<Result<>> Lifetimes::WatchOne(Tenant tenant) {
   const std::string life_ms = std::to_string(life / 1ms);
   NEAP_CO_LET(const redis::Reply set,
               co_await client.Call({"SET", key, "v", "PX", life_ms}, kPatience));
-  if (set.kind == redis::Reply::Kind::kError) co_return {};
   NEAP_CO_LET(const redis::Reply stored, co_await client.Call({"PEXPIRETIME", key}, kPatience));
   const bool dated = stored.kind == redis::Reply::Kind::kInteger && stored.integer > 0;
+  // If its outcome is unknown, it has a whole life or none.
+  if (set.kind == redis::Reply::Kind::kError && !dated) co_return {};
   const Instant stored_end = dated ? Instant(stored.integer * 1ms) : Instant::max();
 
   struct Sighting {

@@ -1,0 +1,45 @@
+// replication/arbiter.h: finds out which clock is fast while three can be heard, and remembers it
+// for when only two can. Where hosts are too few, it asks workers and the members of etcd.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "clock/outvoted.h"
+#include "replication/links.h"
+
+namespace neap::replication {
+
+struct Commons;
+
+class Arbiter {
+ public:
+  explicit Arbiter(Commons& commons);
+
+  // These change nothing, so a desk may call them.
+  // What was found of this host's clock, if that still holds.
+  [[nodiscard]] const clock::Outvoted* own() const;
+  // A reading of that, or of a peer's, less any error that is known.
+  [[nodiscard]] clock::Reading CorrectOwn(const clock::Reading& reading) const;
+  [[nodiscard]] clock::Reading Correct(const Link& link, const clock::Reading& reading) const;
+
+ private:
+  struct Finding {
+    std::shared_ptr<Link> link;  // Null for this host.
+    clock::Outvoted clock;
+  };
+
+  [[nodiscard]] const clock::Outvoted* Find(const Link* link) const;
+  [[nodiscard]] bool InDispute() const;
+  Task<> Run();
+  Task<> Review();
+
+  Commons& commons_;
+  std::map<const Link*, Finding> findings_;
+  Scope scope_;
+};
+
+}  // namespace neap::replication

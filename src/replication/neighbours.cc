@@ -1,0 +1,82 @@
+#include "replication/neighbours.h"
+
+#include <algorithm>
+#include <set>
+
+namespace neap::replication {
+namespace {
+
+constexpr Duration kChoosePause = 5 * kTick;
+constexpr Duration kPatience = 3s;
+static_assert(kPatience < kRequestLimit);
+constexpr std::size_t kMostDialled = 8;
+
+bool IsUp(const std::shared_ptr<Link>& link) { return link->channel() != nullptr; }
+
+bool MayAnswer(const Link& link, Uptime now, Duration patience) {
+  return !link.refused() && now - link.down_since() < patience;
+}
+
+// Whether the last that were heard all showed this host's clock to be slow.
+bool LeftItBehind(std::span<const std::shared_ptr<Link>> links, const clock::Moment& now) {
+  Uptime last = Uptime::min();
+  for (const std::shared_ptr<Link>& link : links) {
+    if (link->answered_beat() > 0) last = std::max(last, link->last_pong());
+  }
+  const auto seconded = [&](const std::shared_ptr<Link>& link) {
+    const Instant time = link->sample().clock.earliest + (now.uptime - link->last_pong());
+    return link->answered_beat() > 0 && last - link->last_pong() < kTicksPerPing * kTick &&
+           time <= now.wall + clock::kLeastStep;
+  };
+  return last != Uptime::min() && std::ranges::none_of(links, seconded);
+}
+
+}  // namespace
+
+Neighbours::Neighbours(const NodeName& self, io::Runtime& runtime,
+                       const catalog::Directory& directory, Links& links)
+    : self_(self), runtime_(runtime), directory_(directory), links_(links), timer_(runtime) {
+  timer_.Set(kChoosePause, [this] { Choose(); });
+}
+
+bool Neighbours::Awaited() const {
+  if (std::ranges::any_of(chosen_, IsUp)) return false;
+  const clock::Moment now{runtime_.Now(), runtime_.WallTime()};
+  // One that refuses may be restarting.
+  const auto just_lost = [&](const std::shared_ptr<Link>& link) {
+    return now.uptime - link->down_since() < kPatience;
+  };
+  return std::ranges::any_of(chosen_, just_lost) || LeftItBehind(chosen_, now);
+}
+
+Task<> Neighbours::Await() {
+  if (chosen_.empty()) Choose();
+  const auto may_answer = [this](const std::shared_ptr<Link>& link) {
+    return MayAnswer(*link, runtime_.Now(), kPatience);
+  };
+  while (std::ranges::none_of(chosen_, IsUp) && std::ranges::any_of(chosen_, may_answer)) {
+    co_await io::Sleep(runtime_, kLeasePause);
+  }
+}
+
+// Each takes the hosts that follow it by name, so that none is everyone's neighbour.
+void Neighbours::Choose() {
+  timer_.Set(kChoosePause, [this] { Choose(); });
+  chosen_.clear();
+  const std::map<NodeName, catalog::Node>& nodes = directory_.nodes();
+  auto next = nodes.find(self_);
+  if (next == nodes.end()) return;
+  std::set machines{MachineOf(next->second)};
+  std::size_t sound = 0;
+  for (std::size_t i = 1; i < nodes.size() && sound < 2 && chosen_.size() < kMostDialled; ++i) {
+    if (++next == nodes.end()) next = nodes.begin();
+    const auto& [name, node] = *next;
+    if (node.role != catalog::Role::kHost || machines.contains(MachineOf(node))) continue;
+    const std::shared_ptr<Link>& link = chosen_.emplace_back(links_.To(name));
+    if (!IsUp(link) && !MayAnswer(*link, runtime_.Now(), kChoosePause / 2)) continue;
+    machines.insert(MachineOf(node));
+    ++sound;
+  }
+}
+
+}  // namespace neap::replication

@@ -1,0 +1,36 @@
+// replication/neighbours.h: links to hosts on two other machines, which a host keeps for their
+// clocks. A lone replica has no other use for a link, and nor has a backup that may take over.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "replication/links.h"
+
+namespace neap::replication {
+
+class Neighbours {
+ public:
+  Neighbours(const NodeName& self, io::Runtime& runtime, const catalog::Directory& directory,
+             Links& links);
+
+  // With any that it has passed over because they are down. Empty in a cluster on one machine.
+  [[nodiscard]] std::span<const std::shared_ptr<Link>> links() const { return chosen_; }
+  // Whether none can be heard, though one may be about to answer.
+  [[nodiscard]] bool Awaited() const;
+  // Returns once that is not so.
+  Task<> Await();
+
+ private:
+  void Choose();
+
+  const NodeName& self_;
+  io::Runtime& runtime_;
+  const catalog::Directory& directory_;
+  Links& links_;
+  std::vector<std::shared_ptr<Link>> chosen_;
+  io::Timer timer_;
+};
+
+}  // namespace neap::replication
