@@ -290,9 +290,9 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
-    if (const std::optional<Duration> doubt = attempt.DoubtEndsIn();
-        verdict.step == kLog && doubt &&
-        (doubted += *doubt + attempt.Age()) <= kLongestToRunTwice) {
+    const std::optional<Duration> doubt = attempt.DoubtEndsIn();
+    if (doubt) doubted += *doubt + attempt.Age();
+    if (verdict.step == kLog && doubt && doubted <= kLongestToRunTwice) {
       Rare<"engine: a transaction waits for a key to have surely expired">();
       turn.Give();
       series.hold = Hold::kNobody;
