@@ -689,10 +689,21 @@ Result<> Attempt::CheckAlive() const {
   if (lag_ < 0s && last_expired_ > ToExpiry(journal.KeyNow())) {
     return Fail(ErrorKind::kUnavailable, "the database went back to its clock during the command");
   }
-  if (series_.upkeep) return {};
-  if (lag_ <= kUnnoticedLag || first_to_expire_ > ToExpiry(now_ + lag_ - kUnnoticedLag)) return {};
+  if (!MayHaveMetAnExpiredKey()) return {};
   Rare<"engine: a key may have expired while clocks disagree">();
   return ClocksDiffer("tell whether a key has expired", lag_);
+}
+
+bool Attempt::MayHaveMetAnExpiredKey() const {
+  return !series_.upkeep && lag_ > kUnnoticedLag &&
+         first_to_expire_ <= ToExpiry(now_ + lag_ - kUnnoticedLag);
+}
+
+std::optional<Duration> Attempt::DoubtEndsIn() const {
+  if (lag_ > clock::kSlack || !MayHaveMetAnExpiredKey() || time_use_.continues_count()) {
+    return std::nullopt;
+  }
+  return clock::AtMost(first_to_expire_ - now_);
 }
 
 Instant Attempt::RightUntil() const {
@@ -702,6 +713,16 @@ Instant Attempt::RightUntil() const {
     return Instant::max();
   }
   return std::max<Instant>(assumed, first_to_expire_ + kUnnoticedLag + clock::kLeeway);
+}
+
+Task<Result<>> Attempt::AwaitClocks(TimeCheck& check) {
+  const bool quick = Age() <= kOneMoment;
+  if (!co_await check.AskClocks()) {
+    co_return Fail(ErrorKind::kUnavailable, "no two clocks bore out the time that it went by");
+  }
+  // That wait was no time given to blocked clients.
+  if (quick && !series_.has_given_way) series_.giving_way_since.reset();
+  co_return {};
 }
 
 bool Attempt::Backdated() const {

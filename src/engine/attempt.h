@@ -20,6 +20,7 @@
 #include "engine/gaps.h"
 #include "engine/memtable.h"
 #include "engine/sleepers.h"
+#include "engine/time_check.h"
 #include "engine/time_use.h"
 #include "engine/traces.h"
 #include "engine/transaction.h"
@@ -156,8 +157,12 @@ class Attempt final : public Transaction, public internal::Linked {
   // Fails if the clocks leave in doubt whether a key that it read has expired, or if an expiry that
   // it stores could not be kept.
   [[nodiscard]] Result<> CheckAlive() const;
+  // If that doubt is slight, as between distant hosts: how long until the key has surely expired.
+  [[nodiscard]] std::optional<Duration> DoubtEndsIn() const;
   // Its result is right if its request came by this time of day. Instant::max() if by any.
   [[nodiscard]] Instant RightUntil() const;
+  // Fails unless they bear that out.
+  Task<Result<>> AwaitClocks(TimeCheck& check);
   // Fails if it was given more to put than can be stored. A command should have refused that.
   [[nodiscard]] Result<> CheckSizes() const;
 
@@ -189,6 +194,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<Result<std::optional<Value>>> Read(FamilyIndex family, std::string_view key,
                                           Expiry expired_after);
   void RestartLives();
+  [[nodiscard]] bool MayHaveMetAnExpiredKey() const;
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
   // With the expiry that its family allows.
   [[nodiscard]] table::Entry Retained(FamilyIndex family, table::Entry entry);

@@ -235,6 +235,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
   using enum Verdict::Step;
   Turn turn(context);
+  Duration doubted{};
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
@@ -257,6 +258,11 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     if (meter.starved() || !(misled || attempt.torn() || attempt.barged())) {
       NEAP_CO_TRY(ran);
       NEAP_CO_TRY(attempt.CheckSizes());
+      if (TimeCheck* const check = intent.time_check) {
+        check->Assume(attempt.RightUntil());
+        run.awaited_clocks = attempt.has_writes() && !check->BorneOut();
+        if (run.awaited_clocks) NEAP_CO_TRY(co_await attempt.AwaitClocks(*check));
+      }
       if (MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       if (meter.starved()) co_return Meter::Starved();
     }
@@ -287,7 +293,15 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_return Fail(ErrorKind::kUnavailable,
                      "it is slow, uses the time and shares its keys, so it must be run alone");
     }
-    if (intent.right_until != nullptr) *intent.right_until = attempt.RightUntil();
+    const std::optional<Duration> doubt = attempt.DoubtEndsIn();
+    if (doubt) doubted += *doubt + attempt.Age();
+    if (verdict.step == kLog && doubt && doubted <= kLongestToRunTwice) {
+      Rare<"engine: a transaction waits for a key to have surely expired">();
+      turn.Give();
+      series.hold = Hold::kNobody;
+      co_await io::Sleep(context.shared.runtime, *doubt);
+      continue;
+    }
     if (verdict.step == kLog) co_return Log(attempt, intent.fence);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
@@ -299,14 +313,14 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
 
 // Fills in the facts that change while a run waits.
 void Engine::Parts::Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const {
-  const bool got_turn = turn.held() && run.hold == Hold::kNobody;
+  const bool waited = (turn.held() || run.awaited_clocks) && run.hold == Hold::kNobody;
   run.torn = attempt.torn();
-  run.must_give_way = attempt.barged() || (got_turn && attempt.MustGiveWayAgain());
+  run.must_give_way = attempt.barged() || (waited && attempt.MustGiveWayAgain());
   run.needs_turn = !turn.held() && MustWaitForTurn(attempt);
   run.outdated = attempt.Outdated();
   run.dated = attempt.Dated();
   run.passed = run.dated && attempt.Passed();
-  run.waited = got_turn ? attempt.Age() - run.worked : attempt.gave_way_for();
+  run.waited = waited ? attempt.Age() - run.worked : attempt.gave_way_for();
 }
 
 bool Engine::Parts::MustVet(Intent intent, const Attempt& attempt) {

@@ -2,16 +2,13 @@
 
 import http.client
 import json
-import os
 import random
 import ssl
 import statistics
-import subprocess
 import time
 
 from cluster import Cluster, background, wait_for
 from open_bugs import open_bug
-from rig import given, within
 
 
 def fleet(c, count):
