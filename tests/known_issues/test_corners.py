@@ -1,10 +1,9 @@
 """Restarts, migrations and bursts at the worst moment."""
 
-import contextlib
 import os
 import time
 
-from cluster import files, neap, purge_bound, search
+from cluster import files, purge_bound, search
 from open_bugs import open_bug
 from rig import Rig, given, within
 
