@@ -19,6 +19,14 @@ constexpr std::uint64_t kFlushesToFillSlice = 64;
 // While a disk is short of space, only as much is folded as would be in a slice of this size.
 constexpr std::uint64_t kSliceBytesWhenShort = 128 * kKiB;
 
+// The state of what succeeds the slice, if that holds no write from before `oldest_write`.
+schedule::SliceState WrittenAfresh(const Context& context, const LiveSlice& slice,
+                                   Instant oldest_write) {
+  const Instant fresh = std::max(oldest_write, slice.state.purged_through);
+  return SteeringOf(context, slice.family)
+      .Rewritten({&slice.state, 1}, fresh, schedule::Cause::kWrites, {});
+}
+
 }  // namespace
 
 // Outside the keys that it has, a write may have come to it from a neighbour since. If that is a
@@ -131,6 +139,11 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
     newer.oldest_write = std::min(newer.oldest_write, top.floor);
     newer.through = std::max(newer.through, top.floor);
   }
+  // Its job has lost its inputs, and so might every retry. But this does that job's work.
+  if (options_.flushed_index && slice.reserved() && stack.runs.empty()) {
+    Rare<"engine: a flush purged a slice by covering a job's inputs">();
+    stack.state = WrittenAfresh(context_, slice, newer.oldest_write);
+  }
   const bool owed = !tree_.Above(slice).empty();
   // Nothing in the top is left to take in then, and so it need not be readable.
   if (!CoversAll(newer.deleted, newer.bounds)) {
@@ -169,12 +182,8 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
 
 Task<Result<>> Intake::Begin(FamilyIndex family, SliceRef previous, Excerpt excerpt) {
   Stack stack{.state = schedule::FirstSlice(options_.oldest_write), .top_index = TopIndex(family)};
-  if (previous) {
-    // It is scheduled like the output of the split that it saves.
-    const Instant fresh = std::max(options_.oldest_write, previous->state.purged_through);
-    stack.state = SteeringOf(context_, family)
-                      .Rewritten({&previous->state, 1}, fresh, schedule::Cause::kWrites, {});
-  }
+  // It is scheduled like the output of the split that it saves.
+  if (previous) stack.state = WrittenAfresh(context_, *previous, options_.oldest_write);
   Newer newer{.excerpt = std::move(excerpt),
               .oldest_write = options_.oldest_write,
               .through = options_.through};

@@ -184,6 +184,18 @@ TEST_P(EarlyPurge, NorDoBothAmidSplitsRangeDeletesAndPowerLosses) {
   for (std::uint64_t key = 0; key < kMoreKeys && !HasFailure(); ++key) CheckRead(key);
 }
 
+TEST_P(EarlyPurge, AFamilyThatIsClearedAndFilledFasterThanItIsRewrittenIsOnTime) {
+  marks_names_ = true;
+  CapWorkers(kKiB);
+  for (const Instant end = rig_.world.WallTime() + (2 * kN); rig_.world.WallTime() < end;) {
+    DeleteRange(0, kKeys);
+    for (int i = 0; i < 3; ++i) Put(random_.Below(kKeys), 10 * kKiB, std::nullopt);
+    rig_.Flush(db_);
+    rig_.world.RunFor(random_.Between(0s, 4s));
+    ASSERT_GT(PurgedThrough(db_.manifest), rig_.world.WallTime() - kN - schedule::Allowance(kN));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, EarlyPurge, testing::Range(1, 6));
 
 }  // namespace
