@@ -19,6 +19,8 @@ using Json = EtcdGateway::Json;
 constexpr Duration kProbeLimit = 1s;
 // After so long a call has its member checked, and after twice that it may be given up.
 constexpr Duration kSuspicion = 400ms;
+// While that call waits, a member that failed its check is checked again this often.
+constexpr Duration kRecheck = 150ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
@@ -32,6 +34,10 @@ constexpr std::size_t kInlineParseBytes = 128 * kKiB;
 std::int64_t RebuiltAt(const Json& range) {
   const Json& pairs = Field(range, "kvs");
   return pairs.empty() ? 0 : NumberOf(BytesOf(Field(pairs.front(), "value")));
+}
+
+std::int64_t TermOf(const Json& reply) {
+  return NumberOf(Field(Field(reply, "header"), "raft_term"));
 }
 
 Result<Json> ParseObject(const std::string& text) {
@@ -113,7 +119,7 @@ Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
 Task<Result<Json>> EtcdGateway::Ask(std::size_t endpoint, std::string path) {
   Line line = Open(endpoint);
   const Json nothing = Json::object();
-  co_return co_await io::WithTimeout(runtime_, kAskLimit, Exchange(line, path, nothing));
+  co_return co_await Exchange(line, path, nothing, kAskLimit);
 }
 
 Task<Result<Instant>> EtcdGateway::AskTime(std::size_t endpoint, Duration limit) {
@@ -171,8 +177,8 @@ Task<Error> EtcdGateway::OnceCheckFails(std::size_t endpoint) {
     co_await check_streams_.Wait();
     if (endpoints_.size() == 1 || runtime_.Now() - last_heard_[endpoint] < kProbeLimit) continue;
     if (!line.socket || line.socket->closed()) line = Open(endpoint);
-    const Result<Json> reply =
-        co_await WhenEither(Exchange(line, "/v3/kv/range", request), OnceFrozen(endpoint));
+    const Result<Json> reply = co_await WhenEither(
+        Exchange(line, "/v3/kv/range", request, kDialLimit), OnceFrozen(endpoint));
     if (reply) continue;
     Abandon(endpoint);
     co_return Error{ErrorKind::kUnavailable, reply.error().message};
@@ -189,7 +195,9 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
   for (std::size_t left = endpoints_.size();; --left) {
     const std::size_t endpoint = current_;
     const Uptime soon = runtime_.Now() + kProbeLimit;
-    Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? soon : std::max(soon, deadline));
+    // Each caller need not find out for itself that a member is silent.
+    const Uptime silent = dialled_.contains(endpoint) ? dialled_.at(endpoint) + kProbeLimit : soon;
+    Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? silent : std::max(soon, deadline));
     if (line) co_return line;
     Abandon(endpoint);
     if (left == 1 || runtime_.Now() >= deadline) {
@@ -218,29 +226,52 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::AwaitLine(std::size_t endpoint, Upt
 std::shared_ptr<Result<>> EtcdGateway::BeginDial(std::size_t endpoint) {
   const auto [entry, is_new] = dials_.try_emplace(endpoint, std::make_shared<Result<>>());
   const std::shared_ptr<Result<>> dial = entry->second;
-  if (is_new) scope_.Spawn(Dial(endpoint, dial));
+  if (is_new) {
+    dialled_[endpoint] = runtime_.Now();
+    scope_.Spawn(Dial(endpoint, dial));
+  }
   return dial;
 }
 
 // A call may be slow because it is large, or because all of etcd is. So this fails only if the
-// member answers no new line either, while the next one does.
+// member answers no new line either, while the next one does. A check fails while etcd has no
+// leader, so it is repeated until one of the two has answered, which also shows who leads now.
 Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
   co_await io::Sleep(runtime_, kSuspicion);
   const std::size_t next = (endpoint + 1) % endpoints_.size();
-  const auto own = BeginDial(endpoint);
-  const auto other = BeginDial(next);
+  auto own = BeginDial(endpoint);
+  auto other = BeginDial(next);
   const auto pending = [this](std::size_t member, const std::shared_ptr<Result<>>& dial) {
     return dials_.contains(member) && dials_.at(member) == dial;
   };
   co_await io::Sleep(runtime_, kSuspicion);
-  while (!pending(endpoint, own) || pending(next, other) || !*other) co_await lines_changed_.Wait();
+  const auto answered = [&](std::size_t member, const std::shared_ptr<Result<>>& dial) {
+    return !pending(member, dial) && dial->has_value();
+  };
+  while (!pending(endpoint, own) || !answered(next, other) ||
+         runtime_.Now() - dialled_.at(endpoint) < kSuspicion) {
+    if (!answered(endpoint, own) && !answered(next, other)) {
+      own = BeginDial(endpoint);
+      other = BeginDial(next);
+    }
+    co_await io::Sleep(runtime_, kRecheck);
+  }
   co_return Fail(ErrorKind::kUnknown, "no answer, though the next member gives one");
+}
+
+// A member passes a write to its leader only once. If that leader is lost with it, the member says
+// nothing until its own limit, of 7 s.
+Task<Result<Json>> EtcdGateway::OnceLeaderChanges(std::int64_t term) {
+  co_await io::Sleep(runtime_, 2 * kSuspicion);
+  while (term_ <= term) co_await lines_changed_.Wait();
+  co_return Fail(ErrorKind::kUnknown, "no answer, and its leader has changed");
 }
 
 Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome) {
   Line line = Open(endpoint);
   *outcome = co_await io::WithTimeout(runtime_, kDialLimit, Probe(line));
   dials_.erase(endpoint);
+  dialled_.erase(endpoint);
   if (*outcome) Keep(std::move(line));
   lines_changed_.NotifyAll();
 }
@@ -257,7 +288,7 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
   const std::int64_t reached = revision_;
   const std::size_t replacements = replacements_;
   const Json request = {{"key", absl::Base64Escape(io::kRebuiltKey)}};
-  NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", request));
+  NEAP_CO_LET(const Json reply, co_await Exchange(line, "/v3/kv/range", request, kDialLimit));
   const Json& cluster = Field(Field(reply, "header"), "cluster_id");
   if (!cluster.is_string()) co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
   const bool went_back = replacements == replacements_ && RevisionOf(reply) < reached;
@@ -270,6 +301,7 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
     ++replacements_;
     mark_found_ = RebuiltAt(reply);
     revision_ = RevisionOf(reply);
+    term_ = TermOf(reply);
     idle_.clear();
   }
   cluster_ = cluster;
@@ -283,9 +315,12 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
 }
 
 Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const Json& request) {
-  Task<Result<Json>> exchange = Exchange(line, path, request);
-  if (endpoints_.size() > 1) exchange = WhenEither(std::move(exchange), OnceFrozen(line.endpoint));
-  Result<Json> reply = co_await io::WithTimeout(runtime_, kCallLimit, std::move(exchange));
+  Task<Result<Json>> exchange = Exchange(line, path, request, kCallLimit);
+  if (endpoints_.size() > 1) {
+    exchange = WhenEither(std::move(exchange),
+                          WhenEither(OnceFrozen(line.endpoint), OnceLeaderChanges(term_)));
+  }
+  Result<Json> reply = co_await std::move(exchange);
   if (reply) {
     Keep(std::move(line));
     co_return reply;
@@ -295,12 +330,16 @@ Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const J
                  reply.error().message);
 }
 
-Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, const Json& request) {
+Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, const Json& request,
+                                         Duration silence) {
   Send(line, path, request);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReplyBytes);
-  if (const Result<> read = co_await line.socket->Read(parser); !read) {
-    co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
+  // A reply may take any time, so long as it flows.
+  while (!parser.is_done()) {
+    const Result<> read =
+        co_await io::WithTimeout(runtime_, silence, line.socket->ReadSome(parser));
+    if (!read) co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
   }
   last_heard_[line.endpoint] = runtime_.Now();
   if (const Guard* const guard = std::exchange(line.guard, nullptr)) {
@@ -309,6 +348,7 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   NEAP_CO_LET(Json reply, co_await Parse(std::move(parser.get().body())));
   const http::status status = parser.get().result();
   revision_ = std::max(revision_, RevisionOf(reply));
+  term_ = std::max(term_, TermOf(reply));
   if (status == http::status::ok) co_return reply;
   // Even "no space" may come after a write has been applied.
   co_return Fail(status == http::status::bad_request ? ErrorKind::kInvalid : ErrorKind::kUnknown,

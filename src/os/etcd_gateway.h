@@ -82,10 +82,12 @@ class EtcdGateway {
   Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
   std::shared_ptr<Result<>> BeginDial(std::size_t endpoint);
   Task<Result<Json>> OnceFrozen(std::size_t endpoint);
+  Task<Result<Json>> OnceLeaderChanges(std::int64_t term);
   void Keep(Line line);
   Task<Result<>> Probe(Line& line);
   Task<Result<Json>> Call(Line line, const std::string& path, const Json& request);
-  Task<Result<Json>> Exchange(Line& line, const std::string& path, const Json& request);
+  Task<Result<Json>> Exchange(Line& line, const std::string& path, const Json& request,
+                              Duration silence);
   Task<Result<Json>> Parse(std::string text);
   void Send(Line& line, const std::string& path, const Json& request);
   void Abandon(std::size_t endpoint);
@@ -96,6 +98,7 @@ class EtcdGateway {
   std::size_t current_;  // The member to dial.
   std::vector<Line> idle_;
   std::map<std::size_t, std::shared_ptr<Result<>>> dials_;  // One to a member at most.
+  std::map<std::size_t, Uptime> dialled_;                   // When each of those began.
   Signal lines_changed_;
   Signal check_streams_;
   std::map<std::size_t, Uptime> last_heard_;  // By endpoint.
@@ -103,6 +106,7 @@ class EtcdGateway {
 
   std::string cluster_;
   std::int64_t revision_ = 0;  // The highest that it has reported.
+  std::int64_t term_ = 0;      // Likewise. Each of its leaders has a higher one.
   std::size_t replacements_ = 0;
   std::string replaced_;         // How that showed, unless the catalog has been rebuilt since.
   std::int64_t rebuilt_at_ = 0;  // The highest mark of a rebuild that it has seen.

@@ -1,14 +1,9 @@
-"""etcd's members, its gateway, and certificates."""
+"""etcd's members."""
 
-import contextlib
-import json
 import os
 import shutil
-import socket
-import threading
 import time
 
-from cluster import neap
 from open_bugs import open_bug
 from rig import Rig, swap, within
 
@@ -124,58 +119,3 @@ def test_a_member_of_etcd_whose_disk_was_mounted_late_never_starts_again():
         assert within(
             30, serves_or_refuses
         ), f"after {open(log).read().count('panic: ')} panics: {members.status()}"
-
-
-def narrow_link(address, bytes_per_s):
-    """The address of a proxy whose replies flow steadily, at that rate for each connection."""
-    host, port = address.rsplit(":", 1)
-    listener = socket.create_server(("127.0.0.1", 0))
-
-    def pump(source, sink, rate):
-        with contextlib.suppress(OSError):
-            while piece := source.recv(8192):
-                sink.sendall(piece)
-                time.sleep(len(piece) / rate)
-        with contextlib.suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
-    def accept():
-        while near := listener.accept()[0]:
-            far = socket.create_connection((host, int(port)))
-            for ends in (near, far, 1e12), (far, near, bytes_per_s):
-                threading.Thread(target=pump, args=ends, daemon=True).start()
-
-    threading.Thread(target=accept, daemon=True).start()
-    return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-@open_bug("20.39", every_time=False)
-def test_no_purge_is_confirmed_over_a_link_that_takes_4_s_for_the_catalog():
-    """Etcd may be slow, which should cost only time. Etcd::List asks for 20,000 records at once,
-    and EtcdGateway::Call gives a reply 4 s in all, though it is flowing. Each try starts again, so
-    `db purge --wait` fails whatever its --timeout, and `status` says that nothing can fail over.
-    Here 1,000 databases meet 0.5 Mbit/s, as 24,000 would meet 12."""
-    with Rig(workers=1, interval="7d") as c:
-        c.create(*(f"tenant-{i}" for i in range(1000)))
-        c.fill("tenant-0", 10)
-        file = json.load(open(c.file))
-        file["etcd"] = [
-            "https://" + narrow_link(c.node("etcd-0")["client"], 4e6 if CONTROL else 64e3)
-        ]
-        with open(far := c.dir + "/far.json", "w") as f:
-            json.dump(file, f)
-        done = neap(
-            "db",
-            "purge",
-            "tenant-0",
-            "--wait",
-            "--timeout",
-            "60s",
-            "--cluster",
-            far,
-            check=False,
-            timeout=240,
-        )
-        assert not done.returncode, "`db purge --wait` says: " + " ".join(
-            done.stderr.splitlines()[-1:]
-        )

@@ -341,6 +341,24 @@ TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
   EXPECT_TRUE(left);
 }
 
+TEST_F(EtcdTest, AWriteThatWasPassedToAFrozenLeaderEndsOnceThereIsAnother) {
+  StartCluster(3);
+  // The client calls only the other two. The leader stays until it has had its turn.
+  bool ended = false;
+  for (std::size_t turn = 0; turn < 3 * members.size() && !ended; ++turn) {
+    const auto member = [&](std::size_t after) -> Member& { return members[(turn + after) % 3]; };
+    Etcd client(runtime(), environment->network(), {{member(1).client}, {member(2).client}});
+    RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
+    member(0).process.Send(SIGSTOP);
+    std::this_thread::sleep_for(50ms);
+    const Result<Swapped> swapped = runtime().Run(client.Swap({"a", std::nullopt}, {{"a", "1"}}));
+    ended = !swapped && swapped.error().message.find("its leader has changed") != std::string::npos;
+    EXPECT_TRUE(!ended || swapped.error().kind == ErrorKind::kUnknown);
+    member(0).process.Send(SIGCONT);
+  }
+  EXPECT_TRUE(ended);
+}
+
 TEST_F(EtcdTest, ASwapThatGetsNoAnswerIsUnknown) {
   StartCluster(1);
   members[0].process.Send(SIGSTOP);
