@@ -78,13 +78,23 @@ Result<> Agreement::Check(const Cluster& cluster) {
       return Broken("a replica broke the protocol\n{} refused its message", host->name());
     }
     for (const auto& [id, replica] : host->host->replicas().all()) {
-      // Until its first commit, a copy of another database may be started again from a later one.
       const replication::Store& store = replica->store();
-      if (!store.sound() || store.record().config.in_sync.empty()) continue;
+      if (!store.sound() || IsFalseStart(store)) continue;
       NEAP_TRY(Check(*host, store));
     }
   }
   return {};
+}
+
+// Until its first commit, a copy of another database may be started again from a later one. The
+// replica that began it before keeps what it began with, until the primary reaches it.
+bool Agreement::IsFalseStart(const replication::Store& store) {
+  const catalog::Config& config = store.record().config;
+  if (config.in_sync.empty()) return true;
+  std::uint64_t& first = first_epochs_.try_emplace(store.id(), config.epoch).first->second;
+  first = std::min(first, config.epoch);
+  const replication::History& history = store.history();
+  return history.committed() == history.base() && history.last().epoch < first;
 }
 
 Result<> Agreement::Check(const Node& host, const replication::Store& store) {

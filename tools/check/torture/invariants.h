@@ -18,8 +18,10 @@ class Agreement {
  private:
   using Place = std::pair<DbId, LogIndex>;
 
+  [[nodiscard]] bool IsFalseStart(const replication::Store& store);
   [[nodiscard]] Result<> Check(const Node& host, const replication::Store& store);
 
+  std::map<DbId, std::uint64_t> first_epochs_;  // In which each had an in-sync set.
   std::map<Place, replication::Entry> entries_;
   std::map<Place, engine::Manifest> manifests_;
   std::map<std::pair<DbId, NodeName>, LogIndex> compared_through_;
