@@ -21,4 +21,5 @@ The work owns all that it touches, and its result is dropped if the replica has 
 
 **Why it was missed.** Simulated work takes no time, and the audit's databases are few and small.
 
-**Tests.** `UnflushedFailover.AReplayDoesNotWaitForTurnsOfABusyLoop` and `AReplicaMayStopLeadingWhileItsReplayRuns`.
+**Tests.** `BusyHeirs.ReplayWithoutWaitingForTurnsOfTheirLoops`, which failed on 9 of its 10 seeds before the fix, and `UnflushedFailover.*`.
+A first test timed the whole failover on loops that were never idle, against 0.5 s. That measured the election more than the replay: with the fix it took 0.32 to 0.74 s over 20 seeds, and passed by the luck of its own.

@@ -9,7 +9,9 @@ constexpr std::size_t kValueBytes = 64 * kKiB;
 
 class UnflushedFailover : public testing::Test {
  protected:
-  UnflushedFailover() { KeepWritesUnflushed(cluster, 4 * kGiB); }
+  explicit UnflushedFailover(std::uint64_t seed = 1) : cluster(3, seed) {
+    KeepWritesUnflushed(cluster, 4 * kGiB);
+  }
 
   static std::string Value(std::size_t key) { return fmt::format("{:0{}}", key, kValueBytes); }
   void Fill(std::size_t size_bytes) {
@@ -24,6 +26,12 @@ class UnflushedFailover : public testing::Test {
     EXPECT_EQ(cluster.Do(2, {"DBSIZE"}), std::to_string(size_bytes / kValueBytes));
   }
   std::size_t LogBytes(std::size_t host) { return cluster.replicas(host).context().memory_bytes; }
+  // Returns the time at which it came true.
+  Duration Await(const std::function<bool()>& condition) {
+    for (int ms = 0; ms < 5000 && !condition(); ++ms) world.RunFor(1ms);
+    EXPECT_TRUE(condition());
+    return world.elapsed();
+  }
   void SlowDisks(Duration sync) {
     for (std::size_t host = 0; host < 3; ++host) {
       cluster.machine(host).disk().conditions().sync_latency = {sync, sync};
@@ -34,8 +42,14 @@ class UnflushedFailover : public testing::Test {
   sim::World& world = cluster.world();
 };
 
+class BusyHeirs : public UnflushedFailover, public testing::WithParamInterface<int> {
+ protected:
+  BusyHeirs() : UnflushedFailover(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BusyHeirs, testing::Range(1, 11));
+
 // Simulated work takes no time, so long turns stand for the replays of the heir's other databases.
-TEST_F(UnflushedFailover, AReplayDoesNotWaitForTurnsOfABusyLoop) {
+TEST_P(BusyHeirs, ReplayWithoutWaitingForTurnsOfTheirLoops) {
   ASSERT_EQ(cluster.Do(0, {"MSET", "deleted", "v", "7", "overwritten"}), "OK");
   Fill(24 * kMiB);
   ASSERT_EQ(cluster.Do(0, {"DEL", "deleted"}), "1");
@@ -48,11 +62,22 @@ TEST_F(UnflushedFailover, AReplayDoesNotWaitForTurnsOfABusyLoop) {
       }(cluster.machine(host).runtime()));
     }
     cluster.machine(0).Kill();
-    const Duration killed = world.elapsed();
+    const replication::Replica& heir = cluster.replica(1);
+    const LogIndex inherited = heir.store().history().last().index;
+    const Duration began = Await([&] { return heir.store().history().committed() > inherited; });
+    const Duration ended = Await([&] { return heir.primary() && heir.primary()->serving(); });
+    EXPECT_LT(ToSeconds(ended - began), 0.12);
     EXPECT_EQ(cluster.Do(1, {"GET", "deleted"}), "(nil)");
-    EXPECT_LT(ToSeconds(world.elapsed() - killed), 0.5);
   }
   ExpectFilled(24 * kMiB);
+}
+
+TEST_F(UnflushedFailover, TakesUnderHalfASecond) {
+  Fill(24 * kMiB);
+  cluster.machine(0).Kill();
+  const Duration killed = world.elapsed();
+  EXPECT_EQ(cluster.Do(1, {"EXISTS", "0"}), "1");
+  EXPECT_LT(ToSeconds(world.elapsed() - killed), 0.5);
 }
 
 TEST_F(UnflushedFailover, AReplicaMayStopLeadingWhileItsReplayRuns) {
