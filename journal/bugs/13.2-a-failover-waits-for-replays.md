@@ -9,6 +9,13 @@
 **Fix.** `replication/replay.cc` builds each memtable on another thread, from a copy of the `History`. That shares the log's sealed chunks, so the loop does nothing for each entry.
 The work owns all that it touches, and its result is dropped if the replica has stopped leading. At most 16 long replays are handed to the threads at once, so short ones and flushes pass the rest.
 
+These runs shared a machine of 32 cores with other work. The test's own limit is 0.75 s, and with nothing unflushed the pause was 0.2 s in all of them.
+
+| median pause | at a load of 36 | at 88 to 115 |
+| --- | --- | --- |
+| on the loop | not run | 4.1 s |
+| off the loop | 0.65 s | 1.5, 1.0 and 0.9 s |
+
 | other option | why not |
 | --- | --- |
 | The loop lists the entries and joins parts, as in [the unreleased work](../refused-work.md) | With one key in each entry, the loop would still visit 9 million |

@@ -9,6 +9,8 @@
 **Fix.** `HandoverFlush` flushes four databases at a time, and each is handed over as soon as its own flush has ended. It flushes from 1 MiB, and once more if as much was written meanwhile.
 It waits up to 10 s, and a stopping host counts that as progress. A host that is slow, failing or cramped still waits only 1 s, since tenants suffer while it leads.
 
+The median pause is now 0.05 and 0.07 s, in two runs on 32 cores at a load of 36 and 95.
+
 **Tried.** [The unreleased work](../refused-work.md) waited for the flushes but ran them all at once, and paused for 0.5 to 0.7 s on a busy machine.
 
 **Cost.** A stop or a move may take up to 9 s longer. The database serves meanwhile.

@@ -19,11 +19,18 @@ Two things that [the unreleased work](../refused-work.md) had found are kept:
 | --- | --- |
 | That work's rule: a database under half of the average may use half of its allowance, and the folder counts what such databases add | A larger neighbour was still refused, overwrites used the allowance up, and each restart began the count anew |
 | Keep the margin in every folder | Built first. A lone database lost 3% of its disk for nobody's sake, and `NoFreeBytes` no longer fitted |
+| A job waits up to 5 s for other work rather than borrow the neighbours' room | Built, and taken out. The neighbour of 50 MB below was refused as often |
 | Every database may hold a multiple of what is spare | Not built. A tenant would be refused while no disk is low, which is what reports, alerts and reclaiming go by |
 
 **Cost.** The largest database stops sooner by 1/32 of the disk, up to 1 GiB. A write does no more work unless a disk is low.
 
 **What remains.** The room is finite, and a neighbour within an eighth of the largest database's size is refused with it. One that is above the floor is refused while jobs have reserved the room, or if a flood has overshot it.
+In these runs on real processes, 21 neighbours each wrote 50 times a second, until 25 s after a flood of up to 33 MB/s was first refused.
+
+| disks | writes refused, of 20 small neighbours | of one that held 50 MB |
+| --- | --- | --- |
+| 384 MiB | 0, 0 and 23 of over 25,000 | 5%, 5% and 2% |
+| 960 MiB | 0 and 0 of 42,000 | 0 and 3% |
 
 **Why it was missed.** The simulation and the audit accept a refusal from any database with a copy on a full disk.
 
