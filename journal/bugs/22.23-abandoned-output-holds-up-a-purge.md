@@ -1,6 +1,6 @@
-# 22.150: on a full disk, the output of an abandoned job held up a purge
+# 22.23: on a full disk, the output of an abandoned job held up a purge
 
-**Found by** a simulated comparison of cures for [13.6](13.6-one-tenant-fills-the-disks.md). It has not been shown on real processes.
+**Found by** a simulated comparison of cures for [13.6](13.6-one-tenant-fills-the-disks.md). A test of purging, by a model that had not written it, then showed it on real processes, by killing a primary during a purge. That purge now takes 4 s, where it took over 120. The first commits call it 22.150.
 
 **How it showed.** A flood fills three disks of 8 MiB, and then a purge is asked for. In 3 runs of 60 it had not ended after 5 minutes.
 
