@@ -112,7 +112,7 @@ Task<> Gait::SampleProcessor() {
   const Promise<Duration> lost;
   runtime.TimeLap(rest, work, [lost](Duration taken) { lost.Set(taken); });
   co_await io::Sleep(runtime, rest);
-  lateness_.Add(runtime.Now(), runtime.Now() - due, false);
+  lateness_.AddSerial(runtime.Now(), runtime.Now() - due, false);
   const Duration sample = co_await lost.Get();
   processor_.Add(runtime.Now(), sample, !slow_);
 }
@@ -148,7 +148,8 @@ void Gait::SampleDisk(const replication::Context& folder) {
 bool Gait::InDoubt(const Disk& disk) const {
   const Duration slow = disk.commits.usual() + kLeastDrag;
   if (slow_) return disk.commits.worst() >= slow;
-  return context_.runtime.Now() < disk.doubted_until && disk.commits.recent() >= slow;
+  return peers_.size() >= 2 && context_.runtime.Now() < disk.doubted_until &&
+         disk.commits.recent() >= slow;
 }
 
 Task<> Gait::TryDisk(const replication::Context& folder) {
@@ -156,7 +157,10 @@ Task<> Gait::TryDisk(const replication::Context& folder) {
   io::Disk& disk = folder.files.errands().disk();
   Disk& tried = disks_[folder.folder];
   const std::string path = fmt::format("files/probe-2{}", files::kPartSuffix);
-  if (const auto file = co_await disk.Create(path)) {
+  const auto file = co_await disk.Create(path);
+  // It needs no name, and whoever lists or copies the folder should not meet it.
+  std::ignore = co_await files::RemoveIfThere(disk, path);
+  if (file) {
     // Like a commit, the write that counts changes blocks that the file has already.
     const Bytes page(std::string(4 * kKiB, '\0'));
     std::ignore = co_await (*file)->WriteAndSync(0, page, io::Lane::kCommit);
@@ -169,7 +173,6 @@ Task<> Gait::TryDisk(const replication::Context& folder) {
       co_await io::Sleep(runtime, Beyond(kTryDiskGap, runtime.Now() - began));
     }
   }
-  std::ignore = co_await files::RemoveIfThere(disk, path);
   std::ignore = co_await disk.SyncFolder("files");
   co_await io::Sleep(runtime, kTryDiskGap);
 }
