@@ -129,12 +129,43 @@ void Kinship::AddUnread(const catalog::Database& record, Elsewhere& elsewhere,
   }
 }
 
+std::set<std::uint64_t> Kinship::SeedsOf(const catalog::Database& record) const {
+  std::set<std::uint64_t> seeds = {record.settings.identity.phase_seed};
+  for (const auto* by_name : {&erased_by_name_, &dropped_by_name_}) {
+    const auto named = by_name->find(record.name);
+    if (named == by_name->end()) continue;
+    for (const catalog::Database* namesake : named->second)
+      seeds.insert(namesake->settings.identity.phase_seed);
+  }
+  return seeds;
+}
+
+void Kinship::AddCopies(const catalog::Database& record, Elsewhere& elsewhere,
+                        std::size_t most) const {
+  const std::set<std::uint64_t> seeds = SeedsOf(record);
+  std::set<DbId> seen;  // One may descend from several.
+  for (const std::uint64_t seed : seeds) {
+    const auto kin = by_seed_.find(seed);
+    if (kin == by_seed_.end()) continue;
+    for (const catalog::Database* copy : kin->second) {
+      if (seeds.size() > 1 && !seen.insert(copy->id).second) continue;
+      // A host may have listed a former folder since the caller read the record.
+      if (copy->id == record.id) AddRemoved(elsewhere, *copy);
+      if (elsewhere.copies.size() == most) {
+        elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
+      } else if (copy->id != record.id && !(copy->dropped && copy->name == record.name)) {
+        elsewhere.copies.push_back(copy->name);
+      }
+    }
+  }
+}
+
 void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const {
-  const std::uint64_t seed = record.settings.identity.phase_seed;
+  const std::set<std::uint64_t> seeds = SeedsOf(record);
+  const auto ours = [&](std::uint64_t seed) { return seeds.contains(seed); };
   for (const catalog::Database* stray : strays_) {
-    const bool related = stray->name == record.name ||
-                         stray->settings.identity.phase_seed == seed ||
-                         std::ranges::count(stray->templates, seed) > 0;
+    const bool related = stray->name == record.name || ours(stray->settings.identity.phase_seed) ||
+                         std::ranges::any_of(stray->templates, ours);
     if (!related || stray->id == record.id) continue;
     std::vector<NodeName> hosts;
     AddHosts(hosts, stray->holders);
@@ -146,9 +177,10 @@ void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) c
 
 void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const {
   std::vector<std::string>& unknown = elsewhere.unknown;
+  std::set<std::uint64_t> lines = SeedsOf(record);
+  lines.insert(record.templates.begin(), record.templates.end());
   const auto descends_from = [&](const std::set<std::uint64_t>& seeds) {
-    return seeds.contains(record.settings.identity.phase_seed) ||
-           std::ranges::any_of(record.templates, [&](auto seed) { return seeds.contains(seed); });
+    return std::ranges::any_of(lines, [&](auto seed) { return seeds.contains(seed); });
   };
   // Its kin by a template may be thousands of other tenants, who are not for it to name.
   if (!record.templates.empty())
@@ -184,15 +216,16 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
   Elsewhere elsewhere;
   AddStrays(record, elsewhere);
   AddUnknown(record, elsewhere);
+  std::set<std::uint64_t> backed_up;
   const auto add_backups = [&](std::uint64_t seed) {
     const auto made = backups_.find(seed);
-    if (made != backups_.end())
+    if (made != backups_.end() && backed_up.insert(seed).second)
       std::ranges::copy(made->second, std::back_inserter(elsewhere.backups));
   };
-  add_backups(record.settings.identity.phase_seed);
-  if (const auto made = offspring_.find(record.settings.identity.phase_seed);
-      made != offspring_.end()) {
-    std::ranges::for_each(made->second, add_backups);
+  for (const std::uint64_t seed : SeedsOf(record)) {
+    add_backups(seed);
+    if (const auto made = offspring_.find(seed); made != offspring_.end())
+      std::ranges::for_each(made->second, add_backups);
   }
   AddRemoved(elsewhere, record);
   if (const auto named = dropped_by_name_.find(record.name); named != dropped_by_name_.end()) {
@@ -203,17 +236,7 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
     }
   }
   AddUnread(record, elsewhere, most_copies);
-  const auto kin = by_seed_.find(record.settings.identity.phase_seed);
-  if (kin == by_seed_.end()) return elsewhere;
-  for (const catalog::Database* copy : kin->second) {
-    // A host may have listed a former folder since the caller read the record.
-    if (copy->id == record.id) AddRemoved(elsewhere, *copy);
-    if (elsewhere.copies.size() == most_copies) {
-      elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
-    } else if (copy->id != record.id && !(copy->dropped && copy->name == record.name)) {
-      elsewhere.copies.push_back(copy->name);
-    }
-  }
+  AddCopies(record, elsewhere, most_copies);
   return elsewhere;
 }
 

@@ -1,0 +1,31 @@
+// A purge of a name answers for the earlier databases of that name, which no command can name.
+#include <gmock/gmock.h>
+
+#include "purge/elsewhere.h"
+
+namespace neap::purge {
+namespace {
+
+catalog::Database Record(std::uint64_t id, std::string name, std::uint64_t phase_seed) {
+  catalog::Database record{.id = DbId{id}, .name = std::move(name)};
+  record.settings.identity.phase_seed = phase_seed;
+  return record;
+}
+
+// Bug 22.22. The first was a clone, and so had another phase seed.
+TEST(Namesakes, TheBackupsAndCopiesOfAnEarlierOneAreNamed) {
+  catalog::Database first = Record(1, "acme", 7);
+  first.dropped = true;
+  catalog::Database staging = Record(2, "staging", 7);
+  catalog::Database second = Record(3, "acme", 8);
+  staging.holders = second.holders = {{"host-0"}};
+  Kinship kinship;
+  for (const catalog::Database* record : {&first, &staging, &second}) kinship.Add(*record);
+  kinship.Add(catalog::Backup{7, "acme", "a folder"});
+  const Elsewhere elsewhere = kinship.Of(second);
+  EXPECT_THAT(elsewhere.copies, testing::ElementsAre("staging"));
+  EXPECT_THAT(elsewhere.backups, testing::SizeIs(1));
+}
+
+}  // namespace
+}  // namespace neap::purge
