@@ -1,11 +1,25 @@
-# 21.10: at 100 Mbit/s, one tenant's large forwarded read fails a neighbour's writes
+# 20.35 and 21.10: one large frame held up a narrow link
 
-**Open,** and no fix has been tried. **Found by** a test of replication at 41716b6, by a model that had not written it.
+| id | found by | how it showed, at 100 Mbit/s |
+| --- | --- | --- |
+| 20.35 | a reading of the code against the promises | A forwarded `SET` of 16 MiB got `outcome unknown` every time. |
+| 21.10 | a test of replication, by a model that had not written it | A forwarded `MGET` of 58 MiB got `TRYAGAIN`, and a neighbour's `SET` took 4 s and got `outcome unknown`. |
 
-- **How it showed.** Every host is sound, and links carry 100 Mbit/s. A tenant sends an `MGET` of 58 MiB, within the limits, through a host that is not its primary. A neighbour's `SET k 1`, at its own primary, takes 4 s and gets `ERR outcome unknown: ... its disks are slow to answer`. The `MGET` gets `TRYAGAIN host-1 cannot be reached`.
-- **How bad.** Other: failed requests. It needs slow links.
-- **Promise.** T5. It is the mirror of 20.35, and a fix that cuts only requests into pieces would leave it.
-- **Cause** (from the code). `Router::Answer`'s reply is one frame on the forwarder's link, ahead of the acks and pongs for every database that the forwarder leads. `kForwardLimit` then times out a reply that is still flowing, or the link is dropped.
-- **How often.** 3 of 3. The control sends it to the primary: the neighbour's longest write took 0.03 s.
+**Cause.** A batch or a reply was one frame on the link that also has the heartbeats, entries and acknowledgements of every database. The link fell silent behind it, or the write's fence closed.
+And the forwarder gave up after 5 s on a reply that was still coming.
 
-**Test.** `test_large_forwarded_replies_fail_a_neighbours_writes` in `tests/known_issues` is expected to fail.
+**Fix.** From format 5 a channel sends such frames in pieces of 64 KiB (`rpc/pieces.h`), which the receiver acknowledges. The number under way grows while they arrive promptly, and shrinks when they queue.
+A smaller frame passes a larger one. Each piece of a reply renews its caller's patience.
+
+| rejected | why |
+| --- | --- |
+| pieces that are paced by the socket's own backlog | The kernel and the network take megabytes at once, and nothing can pass those. |
+| a fixed window | 256 KiB would carry 3 MB/s over a round trip of 80 ms. |
+| a second connection | A write's fence and its call back rest on the link's own heartbeats, and on its closing. |
+
+**Cost.** A forwarded batch or reply of over 64 KiB is copied two or three times more. On a distant link a lone one of 16 MiB takes four to six more round trips, as the window opens.
+Until `upgrade --finish`, frames still go whole. A write that can't reach its primary and the backups within a request's 4 s still fails.
+
+**Why they were missed.** The simulated network had no rate. It now has `bytes_per_s`.
+
+**Tests.** `NarrowForwarding` in `host_test`, and `Pieces` in `rpc_test`.

@@ -59,12 +59,15 @@ class Router final : public redis::Backend {
     std::optional<catalog::Database> record;
   };
   struct Forwarded {
+    static constexpr bool kMayBeOvertaken = true;
+
     std::optional<Redirect> redirect;
     Bytes result;
   };
   struct Forward {
     static constexpr rpc::Type kType = 70;
     static constexpr bool kAdvisory = true;
+    static constexpr bool kMayBeOvertaken = true;
     static constexpr std::size_t kFieldsInV4 = 4;
     using Reply = Forwarded;
     // A read is sent again instead.

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/rare.h"
+#include "rpc/pieces.h"
 
 namespace neap::rpc {
 namespace {
@@ -24,11 +25,11 @@ static_assert(kGreeting.size() == kPrefixBytes && kEarlierGreeting.size() == kPr
 constexpr Type kWantedType = 0;
 // The sender has begun to wind down.
 constexpr Type kWindingDownType = 101;
+constexpr Type kPieceType = 118;
+constexpr Type kPieceTakenType = 119;
 
 // Past this, waiting for more messages saves nothing.
 constexpr std::size_t kFlushBytes = 64 * kKiB;
-// Memory is taken on a peer's word up to here, and beyond it only as bytes arrive.
-constexpr std::size_t kReserveBytes = 8 * kMiB;
 
 // Moves bytes from `from` until `to` has `size`, and says whether it has.
 bool Fill(std::string& to, std::size_t size, std::string_view& from) {
@@ -38,7 +39,26 @@ bool Fill(std::string& to, std::size_t size, std::string_view& from) {
   return to.size() == size;
 }
 
+// The bytes of `out`, which began at `offset` of an encoder's output, with the inserts among them.
+std::vector<Bytes> Interleave(const Bytes& out, std::size_t offset,
+                              const std::vector<Encoder::Insert>& inserts) {
+  std::vector<Bytes> parts;
+  std::size_t at = 0;
+  for (const Encoder::Insert& insert : inserts) {
+    parts.push_back(out.Share(out.view().substr(at, insert.offset - offset - at)));
+    parts.push_back(insert.bytes);
+    at = insert.offset - offset;
+  }
+  if (at < out.size()) parts.push_back(out.Share(out.view().substr(at)));
+  return parts;
+}
+
 }  // namespace
+
+struct Channel::Pieces {
+  PieceSender sender;
+  PieceJoiner joiner;
+};
 
 void Handlers::AnswerAs(NodeName name) {
   by_type_[kWantedType] = [name = std::move(name)](Channel& channel, std::uint64_t call,
@@ -158,6 +178,12 @@ Channel::Pending::~Pending() {
   if (channel != nullptr) channel->pending_.erase(call);
 }
 
+void Channel::Pending::SetTimer() {
+  timer.Set(limit, [this] {
+    Finish(Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(limit)));
+  });
+}
+
 void Channel::Pending::Finish(Result<Bytes> result) {
   if (channel != nullptr) std::exchange(channel, nullptr)->pending_.erase(call);
   timer.Clear();
@@ -173,9 +199,8 @@ std::unique_ptr<Channel::Pending> Channel::Expect(Duration limit) {
   }
   pending->channel = this;
   pending_.emplace_hint(pending_.end(), pending->call, pending.get());
-  pending->timer.Set(limit, [waiting = pending.get(), limit] {
-    waiting->Finish(Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(limit)));
-  });
+  pending->limit = limit;
+  pending->SetTimer();
   return pending;
 }
 
@@ -186,10 +211,11 @@ std::size_t Channel::BeginFrame(const Header& header) {
   return start;
 }
 
-bool Channel::Fits(std::size_t start, const std::vector<Encoder::Insert>& inserts) const {
+std::size_t Channel::FrameBytes(std::size_t start,
+                                const std::vector<Encoder::Insert>& inserts) const {
   std::size_t size = out_.size() - start - kPrefixBytes;
   for (const Encoder::Insert& insert : inserts) size += insert.bytes.size();
-  return size <= kMaxMessageBytes;
+  return size;
 }
 
 void Channel::Withhold(std::size_t start, const Header& header) {
@@ -229,14 +255,33 @@ void Channel::EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert
   checksum.Add(std::string_view(out_).substr(at));
   SetPrefix(start, size, checksum.value());
 
-  const Bytes out(std::exchange(out_, {}));
-  at = 0;
-  for (const auto& [offset, bytes] : inserts) {
-    stream_->Write(out.Share(out.view().substr(at, offset - at)));
-    stream_->Write(bytes);
-    at = offset;
+  for (Bytes& part : Interleave(Bytes(std::exchange(out_, {})), 0, inserts)) {
+    stream_->Write(std::move(part));
   }
-  if (at < out.size()) stream_->Write(out.Share(out.view().substr(at)));
+}
+
+bool Channel::GoesInPieces(std::size_t frame_bytes) const {
+  return frame_bytes > kPieceBytes && runtime_.format() >= Format::kV5;
+}
+
+void Channel::EndInPieces(std::size_t start, const Header& header,
+                          const std::vector<Encoder::Insert>& inserts) {
+  const Bytes frame(out_.substr(start + kPrefixBytes));
+  out_.resize(start);
+  pieces().sender.Add(Interleave(frame, start + kPrefixBytes, inserts),
+                      header.kind == Kind::kRequest ? 0 : header.call);
+  SendPieces();
+}
+
+Channel::Pieces& Channel::pieces() {
+  if (!pieces_) pieces_ = std::make_unique<Pieces>();
+  return *pieces_;
+}
+
+void Channel::SendPieces() {
+  while (const std::optional<Piece> piece = pieces().sender.Next(runtime_.Now())) {
+    Write({Kind::kRequest, kPieceType, 0}, *piece);
+  }
 }
 
 void Channel::SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum) {
@@ -317,6 +362,12 @@ Result<> Channel::Dispatch(const Bytes& frame) {
         BeginWindingDown({ErrorKind::kUnknown, "the other side closed the connection"});
       return {};
     }
+    if (header.type == kPieceType) return TakePiece(body);
+    if (header.type == kPieceTakenType) {
+      pieces().sender.OnTaken(runtime_.Now());
+      SendPieces();
+      return {};
+    }
     if (handlers_ != nullptr && handlers_->by_type_.contains(header.type)) {
       return handlers_->by_type_.at(header.type)(*this, header.call, body);
     }
@@ -342,6 +393,16 @@ Result<> Channel::Dispatch(const Bytes& frame) {
     found->second->Finish(Failure(std::move(error)));
   }
   return {};
+}
+
+Result<> Channel::TakePiece(const Bytes& body) {
+  NEAP_LET(const auto piece, Decode<Piece>(body));
+  Write({Kind::kRequest, kPieceTakenType, 0}, Done{});
+  if (const auto caller = pending_.find(piece.answers); caller != pending_.end()) {
+    caller->second->SetTimer();
+  }
+  const std::optional<Bytes> frame = pieces().joiner.Add(piece);
+  return frame ? Dispatch(*frame) : Result<>();
 }
 
 }  // namespace neap::rpc

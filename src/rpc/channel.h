@@ -6,6 +6,9 @@
 //
 // A call that can't be made twice may have a method `lasting()`. If that is true, the call is still
 // delivered and answered while its channel winds down.
+//
+// A message or a reply that may be large can say `static constexpr bool kMayBeOvertaken = true`.
+// From format 5 it then holds up no others: see rpc/pieces.h.
 #pragma once
 
 #include <cstdint>
@@ -24,8 +27,8 @@
 
 namespace neap::rpc {
 
-// Ranges: the channel itself 0 and 101, replication 1-19, files 20-29, pool 30-49, host 50-79,
-// control 80-99, cli 100.
+// Ranges: the channel itself 0, 101, 118 and 119, replication 1-19, files 20-29, pool 30-49, host
+// 50-79, control 80-99, cli 100.
 using Type = std::uint8_t;
 
 template <class Message>
@@ -90,7 +93,8 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   }
 
   // Sends at once. Fails with the handler's error; with kUnavailable if the channel was closed
-  // already; or with kUnknown if it closes, or `limit` passes, before the reply comes.
+  // already; or with kUnknown if it closes, or `limit` passes, before the reply or its next piece
+  // comes.
   template <class Message>
   Task<Result<typename Message::Reply>> Call(const Message& message, Duration limit) {
     auto pending = Expect(limit);
@@ -134,15 +138,19 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   struct Pending {
     Pending(io::Runtime& runtime, std::uint64_t id) : call(id), timer(runtime) {}
     ~Pending();
+    void SetTimer();
     void Finish(Result<Bytes> result);
 
     std::uint64_t call;
     bool lasting = false;
+    Duration limit{};
     Channel* channel = nullptr;  // While it lists this call.
     io::Timer timer;
     std::optional<Result<Bytes>> reply;
     Signal finished;
   };
+
+  struct Pieces;
 
   template <class Body>
   void Write(const Header& header, const Body& body) {
@@ -150,7 +158,11 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     const std::size_t start = BeginFrame(header);
     std::vector<Encoder::Insert> inserts;
     Encoder(out_, runtime_.format(), &inserts).Put(body);
-    if (!Fits(start, inserts)) return Withhold(start, header);
+    const std::size_t size = FrameBytes(start, inserts);
+    if (size > kMaxMessageBytes) return Withhold(start, header);
+    if constexpr (requires { Body::kMayBeOvertaken; }) {
+      if (GoesInPieces(size)) return EndInPieces(start, header, inserts);
+    }
     inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
 
@@ -175,11 +187,17 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
 
   std::unique_ptr<Pending> Expect(Duration limit);
   std::size_t BeginFrame(const Header& header);
-  [[nodiscard]] bool Fits(std::size_t start, const std::vector<Encoder::Insert>& inserts) const;
+  [[nodiscard]] std::size_t FrameBytes(std::size_t start,
+                                       const std::vector<Encoder::Insert>& inserts) const;
   // Takes back a frame that is too large to send, and tells whoever is waiting for it.
   void Withhold(std::size_t start, const Header& header);
   void EndFrame(std::size_t start);
   void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
+  [[nodiscard]] bool GoesInPieces(std::size_t frame_bytes) const;
+  void EndInPieces(std::size_t start, const Header& header,
+                   const std::vector<Encoder::Insert>& inserts);
+  [[nodiscard]] Pieces& pieces();
+  void SendPieces();
   void SetPrefix(std::size_t start, std::size_t size, std::uint64_t checksum);
   void Flush();
   void BeginWindingDown(const Error& why);
@@ -193,6 +211,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   Result<> Consume(std::string_view& bytes);
   void GrowFrame(std::size_t size);
   Result<> Dispatch(const Bytes& frame);
+  Result<> TakePiece(const Bytes& body);
 
   io::Runtime& runtime_;
   std::unique_ptr<io::Stream> stream_;
@@ -206,6 +225,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   std::string out_;
   std::uint64_t sent_bytes_ = 0;
   io::Timer flush_;
+  std::unique_ptr<Pieces> pieces_;  // Once there have been any.
 
   bool greeted_ = false;
   Signal greeted_or_closed_;

@@ -87,6 +87,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   std::vector<Bytes> before_joining_;
   std::deque<Segment> inbound_;
   std::size_t inbound_bytes_ = 0;
+  Duration sending_until_{};
 };
 
 class Network::Stream final : public io::Stream {
@@ -174,6 +175,11 @@ void Network::Socket::PauseReceiving(bool paused) {
 
 void Network::Socket::Write(Bytes bytes) {
   if (broken_) return;
+  // Over a narrow link a large write arrives little by little.
+  while (peer_ && home_.conditions_.bytes_per_s > 0 && bytes.size() > kWindowBytes) {
+    Send(bytes.Share(bytes.view().substr(0, kWindowBytes)));
+    bytes = bytes.Share(bytes.view().substr(kWindowBytes));
+  }
   if (peer_) {
     Send(std::move(bytes));
   } else if (!closed_) {
@@ -205,6 +211,10 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   }
   if (peer_->broken_) return;
   Duration on_the_wire(bytes.size() / kBytesPerMicrosecond);
+  if (const double rate = home_.conditions_.bytes_per_s; rate > 0) {
+    sending_until_ = std::max(sending_until_, timeline().now()) + Scale(1s, bytes.size() / rate);
+    on_the_wire = sending_until_ - timeline().now();
+  }
   ++packets_.sent;
   if (const double chance =
           std::max(home_.conditions_.loss_chance, peer_->home_.conditions_.inbound_loss_chance);

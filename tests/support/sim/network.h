@@ -36,6 +36,7 @@ class Network final : public io::Network {
     bool refusing = false;           // New connections with nodes, either way, as a firewall may.
     double loss_chance = 0;          // That what it sends is lost, and holds up its connection.
     double inbound_loss_chance = 0;  // Likewise for what is sent to it.
+    double bytes_per_s = 0;          // On each connection. Zero for no limit.
   };
 
   // Bytes in flight beyond this count as unsent.
