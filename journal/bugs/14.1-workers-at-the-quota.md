@@ -23,9 +23,11 @@ It is counted before the limit too, since the limit may come between the two wri
 
 **Cost.** A few comparisons for each write. A database whose workers file jobs and never finish them can pass its quota by the size of its lists.
 
-**What is left.** A worker that starts at the quota can't register, and so takes nothing. A new primary knows of no pops, so it files only 8 KiB of jobs that were popped before it led.
-Each has a test in `WorkersAtTheQuota` that is expected to fail.
+**A worker that started at the quota** still could not register, and so took nothing. Its `HSET`, `SADD` and `SET NX` look like any producer's, so they are known by the names that RQ and Celery give those keys
+(`redis/queue_work.cc`). They draw on the allowance. Another library that must register would need its names there.
+
+**A new primary** knew of no pops, and filed only 8 KiB of jobs that were popped before it led. For its first minute it now files any, while the allowance lasts.
 
 **Why it was missed.** The simulation's workers take a job with one command, and no test ran a real worker at the quota.
 
-**Tests.** `Removals` in `host_test`, `test_a_worker_that_meets_the_quota_runs_every_job` and `test_bullmq_at_the_quota`.
+**Tests.** `Removals` and `WorkersAtTheQuota` in `host_test`, `test_a_worker_that_meets_the_quota_runs_every_job` and `test_bullmq_at_the_quota`.

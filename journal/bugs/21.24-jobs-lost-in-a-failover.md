@@ -15,7 +15,7 @@ A result that rests on the time is told only if a backup's clock bore it out.
 
 **A first try** asked only a successor. When just the link was reset, none came, and the write waited 4 s. `ResetsAloneDeposeAndEvictNobody` caught that.
 
-**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A host keeps up to 32 MiB of them, for up to 6 s. `outcome unknown` now comes after 4 s
+**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A host keeps up to 32 MiB of them, for about 30 s. `outcome unknown` now comes after 4 s
 if no primary can be reached, where it could come after 0.2 s.
 
 **What no server can cure.** If the worker's own host dies, or its connection breaks, a pop that has committed may never be read. The database can't tell that from a pop that was read and acted on,

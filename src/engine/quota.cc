@@ -71,14 +71,16 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   std::uint64_t before_bytes = 0;
   std::uint64_t after_bytes = 0;
   std::int64_t fewer_members = 0;
+  bool new_key = false;
   for (const auto& [name, entry] : last) {
     NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(name.first, entry.key));
     if (old) before_bytes += entry.key.size() + old->bytes.size();
     if (!entry.tombstone) after_bytes += entry.key.size() + entry.value.size();
     if (name.first == hidden) fewer_members += (old ? 1 : 0) - (entry.tombstone ? 0 : 1);
+    new_key = new_key || (name.first != hidden && !old && !entry.tombstone);
   }
   // A longer member may have come to be first in a page, and so be named in the pages above.
-  const bool less = after_bytes < before_bytes || (!grows && fewer_members > 0);
+  const bool less = after_bytes < before_bytes || (!grows && !new_key && fewer_members > 0);
   if (fewer_members <= 0) restated_bytes += long_page_bytes;
   if (restated_bytes <= before_bytes / 2 && less) co_return Weight{.removal = true};
   co_return Weight{.more_bytes = after_bytes - std::min(after_bytes, before_bytes)};
@@ -184,6 +186,10 @@ std::uint64_t Quota::AllowanceBytes() const {
 std::optional<Quota::Part> Quota::PartFor(const QueueWork& work, bool grows,
                                           std::uint64_t more_bytes) const {
   if ((!grows && work.added == 0) || work.filed_bytes > 0) return Part{.quarters = 4};
+  if (!work.pipelined && work.files_job() && inherited_ &&
+      context_.shared.runtime.Now() - *inherited_ < kRecordingTime) {
+    return Part{.quarters = 4};
+  }
   if (!work.pipelined && more_bytes <= kMostNoteBytes) {
     if (work.added == QueueWork::kSetup) return Part{.quarters = 4};
     const bool has_job = job_taken_ && context_.shared.runtime.Now() - *job_taken_ < kRecordingTime;

@@ -70,6 +70,10 @@ class Quota {
   std::optional<Uptime> job_taken_;                     // The last time.
   std::uint64_t fileable_bytes_ = kMostNoteBytes;       // Pops have made room for so many.
   std::optional<std::pair<NodeName, Uptime>> refused_;  // The last time, for a full disk.
+  // When it took over from a primary whose pops it knows nothing of.
+  std::optional<Uptime> inherited_ = context_.manifest.flushed_index > 0
+                                         ? std::optional(context_.shared.runtime.Now())
+                                         : std::nullopt;
 };
 
 }  // namespace neap::engine

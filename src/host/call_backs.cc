@@ -1,21 +1,43 @@
 #include "host/call_backs.h"
 
 #include <algorithm>
+#include <list>
 #include <vector>
 
 #include "base/rare.h"
 
 namespace neap::host {
 
+namespace {
+
+// An answer that takes no longer is not worth asking the clocks for.
+constexpr Duration kQuickAnswer = 5ms;
+
+// Null if no other machine can be heard.
+std::shared_ptr<replication::Link> NearestClock(const replication::Links& links) {
+  const auto trip = [](const auto& link) { return link->sample().answered - link->sample().asked; };
+  std::shared_ptr<replication::Link> nearest;
+  for (const auto& [peer, link] : links.all()) {
+    if (link->channel() == nullptr || (nearest && trip(nearest) <= trip(link))) continue;
+    if (!links.SharesOurClock(*link)) nearest = link;
+  }
+  return nearest;
+}
+
+}  // namespace
+
+struct CallBacks::Call {
+  Uptime made;
+  Instant earliest{};    // It was surely made no sooner.
+  bool excused = false;  // By the clocks, no write had been given up by then.
+  bool over = false;
+  Signal changed;
+};
+
 class CallBacks::Forwarder {
  public:
-  struct Call {
-    bool over = false;
-    Signal ended;
-  };
-
-  Forwarder(CallBacks& all, rpc::Channel& channel)
-      : all_(all), key_(&channel), channel_(channel.weak_from_this()) {}
+  Forwarder(CallBacks& all, replication::Commons& commons, rpc::Channel& channel)
+      : all_(all), commons_(commons), key_(&channel), channel_(channel.weak_from_this()) {}
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder() {
@@ -27,7 +49,10 @@ class CallBacks::Forwarder {
   // For good. Its next write gets another Forwarder.
   [[nodiscard]] bool failed() const { return failed_ || channel_.expired(); }
   void Allow(Duration patience) { patience_ = std::max(patience_, patience); }
-  void Announce(WriteTag tag) { arrived_.push_back(tag); }
+  void Announce(WriteTag tag) {
+    if (tag.request == 0) stands_by_ = false;
+    if (tag.request != 0) arrived_.push_back(tag);
+  }
 
   // One that has yet to be made.
   std::shared_ptr<Call> NextCall() {
@@ -42,7 +67,16 @@ class CallBacks::Forwarder {
   Task<> Make() {
     co_await io::Yield(all_.runtime_);
     const std::shared_ptr<Call> call = std::exchange(next_, nullptr);
+    call->made = all_.runtime_.Now();
+    if (const auto witness = NearestClock(commons_.links)) {
+      call->earliest = std::min(all_.runtime_.WallTime(), witness->Clock(call->made).earliest);
+    }
+    made_.push_back(call);
+    while (made_.front().expired()) made_.pop_front();
     if (!failed()) {
+      Scope excusing;
+      const std::weak_ptr<Call>& oldest = made_.front();
+      excusing.Spawn(Excuse(*call, oldest.lock()->made, oldest.lock()->earliest));
       Task<Result<rpc::Done>> answer =
           channel_.lock()->Call(StillWaiting{std::exchange(arrived_, {})}, patience_);
       if (!co_await std::move(answer)) {
@@ -51,28 +85,48 @@ class CallBacks::Forwarder {
       }
     }
     call->over = true;
-    call->ended.NotifyAll();
+    call->changed.NotifyAll();
+  }
+
+  // The times are those of the first call about any write that is still unlogged.
+  Task<> Excuse(Call& call, Uptime made, Instant earliest) {
+    io::Runtime& runtime = all_.runtime_;
+    co_await io::Sleep(runtime, std::max(made + kQuickAnswer - runtime.Now(), 0us));
+    const std::shared_ptr<replication::Link> witness = NearestClock(commons_.links);
+    if (!witness) co_return;
+    const replication::Beat beat = commons_.last_beat + 1;
+    witness->Want(beat);
+    while (witness->answered_beat() < beat) co_await witness->renewed().Wait();
+    const Instant latest = std::max(runtime.WallTime(), witness->sample().clock.latest);
+    if (!stands_by_ || latest >= earliest + kStandBy) co_return;
+    Rare<"host: the clocks stood in for a slow forwarder's answer">();
+    call.excused = true;
+    call.changed.NotifyAll();
   }
 
   CallBacks& all_;
+  replication::Commons& commons_;
   const rpc::Channel* key_;
   std::weak_ptr<rpc::Channel> channel_;
   Duration patience_{};
   bool failed_ = false;
+  bool stands_by_ = true;
   std::shared_ptr<Call> next_;
+  std::list<std::weak_ptr<Call>> made_;  // Unlogged writes keep theirs alive.
   std::vector<WriteTag> arrived_;
   Scope scope_;
 };
 
-CallBacks::Unlogged::Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience,
-                              WriteTag tag)
+CallBacks::Unlogged::Unlogged(CallBacks& all, replication::Commons& commons, DbId db,
+                              rpc::Channel& channel, Duration patience, WriteTag tag)
     : all_(all), db_(db), forwarder_(all.forwarders_[&channel].lock()) {
   if (!forwarder_ || forwarder_->failed()) {
-    forwarder_ = std::make_shared<Forwarder>(all, channel);
+    forwarder_ = std::make_shared<Forwarder>(all, commons, channel);
     all.forwarders_[&channel] = forwarder_;
   }
   forwarder_->Allow(patience);
-  if (tag.request != 0) forwarder_->Announce(tag);
+  forwarder_->Announce(tag);
+  call_ = forwarder_->NextCall();
   Counts& counts = all.unlogged_[db];
   const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
   ++(count != counts.end() ? *count : counts.emplace_back(forwarder_, 0)).second;
@@ -87,14 +141,15 @@ CallBacks::Unlogged::~Unlogged() {
 
 bool CallBacks::Unlogged::refused() const { return forwarder_->failed(); }
 
-Task<> CallBacks::Await(DbId db) {
-  std::vector<std::pair<std::shared_ptr<Forwarder>, std::shared_ptr<Forwarder::Call>>> calls;
+Task<> CallBacks::AwaitCalls(DbId db, const Unlogged* own, bool by_clocks) {
+  std::vector<std::pair<std::shared_ptr<Forwarder>, std::shared_ptr<Call>>> calls;
   for (const auto& [forwarder, writes] : unlogged_.at(db)) {
     if (!forwarder->failed()) calls.emplace_back(forwarder, forwarder->NextCall());
   }
   for (const auto& [forwarder, call] : calls) {
-    while (!call->over) co_await call->ended.Wait();
+    while (!call->over && !(by_clocks && call->excused)) co_await call->changed.Wait();
   }
+  while (own != nullptr && !own->call_->over) co_await own->call_->changed.Wait();
 }
 
 }  // namespace neap::host

@@ -6,6 +6,10 @@
 // may be run ahead of the write. Any other must wait: for an answer to a later call, or until the
 // call has failed, which refuses the write. That goes for the write itself too, since the primary
 // may have run anything before it came.
+//
+// A slow forwarder would so slow all. But one that has answered a call about a write gives it up no
+// sooner than AtMost(kStandBy) later, from format 5. So for other requests it is as good as an
+// answer if two machines' clocks, of which one is right, show that less than that has passed.
 #pragma once
 
 #include <limits>
@@ -15,9 +19,12 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "replication/context.h"
 #include "rpc/channel.h"
 
 namespace neap::host {
+
+inline constexpr Duration kStandBy = replication::kLease;
 
 // What a forwarded write is known by, from format 5.
 struct WriteTag {
@@ -38,13 +45,15 @@ struct StillWaiting {
 // On the primary. One call to a forwarder serves all the requests of a turn, of all databases.
 class CallBacks {
   class Forwarder;
+  struct Call;
 
  public:
   // A forwarded write, from when it comes until it is logged or dropped.
   class Unlogged {
    public:
     // The forwarder has `patience` to answer each call.
-    Unlogged(CallBacks& all, DbId db, rpc::Channel& channel, Duration patience, WriteTag tag);
+    Unlogged(CallBacks& all, replication::Commons& commons, DbId db, rpc::Channel& channel,
+             Duration patience, WriteTag tag);
     Unlogged(const Unlogged&) = delete;
     Unlogged& operator=(const Unlogged&) = delete;
     ~Unlogged();
@@ -53,18 +62,26 @@ class CallBacks {
     [[nodiscard]] bool refused() const;
 
    private:
+    friend class CallBacks;
+
     CallBacks& all_;
     DbId db_;
     std::shared_ptr<Forwarder> forwarder_;
+    std::shared_ptr<Call> call_;  // The first since it came.
   };
 
   explicit CallBacks(io::Runtime& runtime) : runtime_(runtime) {}
 
   // Whether a request that comes now must call Await before it is run.
   [[nodiscard]] bool Needed(DbId db) const { return unlogged_.contains(db); }
-  Task<> Await(DbId db);
+  // `own` is the request itself, if it is a forwarded write.
+  Task<> Await(DbId db, const Unlogged* own) { return AwaitCalls(db, own, /*by_clocks=*/true); }
+  // After this, no write that has been given up can be logged.
+  Task<> AwaitAnswers(DbId db) { return AwaitCalls(db, nullptr, /*by_clocks=*/false); }
 
  private:
+  Task<> AwaitCalls(DbId db, const Unlogged* own, bool by_clocks);
+
   io::Runtime& runtime_;
   std::map<const rpc::Channel*, std::weak_ptr<Forwarder>> forwarders_;
   // In the order in which they came. That of their addresses would keep a seed from replaying.

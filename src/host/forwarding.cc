@@ -23,16 +23,6 @@ Result<> ForwardFence::Pass() {
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");
 }
 
-void ForwardFence::OnLogging(Instant right_until) {
-  if (request_ == 0) return;
-  replication::WriteResult result{request_};
-  if (result_.size() <= replication::KeptResults::kMostReplyBytes) {
-    result.reply = Bytes(std::string(result_));
-  }
-  if (right_until != Instant::max()) result.right_until = right_until;
-  replicas_.Find(db_)->store().results().Expect(std::move(result));
-}
-
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);
   const Uptime renewed = session == nullptr ? heard_ : session->heard().value_or(heard_);

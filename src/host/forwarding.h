@@ -9,40 +9,38 @@
 // logging it after a later request by host/call_backs.h.
 #pragma once
 
-#include "engine/engine.h"
 #include "host/call_backs.h"
+#include "host/outcomes.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
 
 // On the primary.
-class ForwardFence final : public engine::Fence {
+class ForwardFence final : public KeepingFence {
  public:
-  // The write is logged with `result`, as that is by then.
   ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
                rpc::Channel& channel, Uptime heard, Duration window, WriteTag tag,
                const std::string& result)
-      : replicas_(replicas),
-        db_(db),
+      : KeepingFence(replicas, db, result, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
         channel_(channel),
         heard_(heard),
         window_(window),
-        unlogged_(std::in_place, call_backs, db, channel, window, tag),
-        request_(tag.request),
-        result_(result) {}
+        unlogged_(std::in_place, call_backs, replicas.context().commons, db, channel, window, tag) {
+  }
 
   [[nodiscard]] Result<> Pass() override;
-  void OnLogging(Instant right_until) override;
+  // Null after Pass.
+  [[nodiscard]] const CallBacks::Unlogged* unlogged() const {
+    return unlogged_ ? &*unlogged_ : nullptr;
+  }
   // Whether it has refused the write. The forwarder may then send it again.
   [[nodiscard]] bool lapsed() const { return lapsed_; }
 
  private:
   [[nodiscard]] Uptime Deadline() const;
 
-  replication::Replicas& replicas_;
-  DbId db_;
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
   rpc::Channel& channel_;
@@ -50,8 +48,6 @@ class ForwardFence final : public engine::Fence {
   Duration window_;
   std::optional<CallBacks::Unlogged> unlogged_;
   bool lapsed_ = false;
-  std::uint64_t request_;
-  const std::string& result_;
 };
 
 // On the forwarder. If the primary dies, the tenant waits for the window to pass, so a `hasty`

@@ -369,6 +369,7 @@ Task<> Host::HandOver() {
   }
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
+  co_await router_.Drain();
   co_await NoteOrderlyStop();
   // It may be about to be moved, and its next start must not wait for this one.
   const auto alone = [this](const auto& entry) {

@@ -14,20 +14,42 @@ struct FindOutcome {
   WriteTag tag;
 };
 
+// Zero before format 5.
+std::uint64_t NumberRequest(io::Runtime& runtime) {
+  return runtime.format() >= Format::kV5 ? runtime.random().Next() | 1 : 0;
+}
+
 }  // namespace
 
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder) : finder_(finder) {
-  io::Runtime& runtime = finder.replicas_.context().runtime;
-  if (runtime.format() < Format::kV5) return;
-  tag_.request = runtime.random().Next() | 1;
-  finder.sent_.emplace(tag_.request, &tag_);
+void KeepingFence::OnLogging(Instant right_until) {
+  if (tag_.request == 0 && work_ != nullptr && work_->may_hold_job()) {
+    tag_.request = NumberRequest(replicas_.context().runtime);
+  }
+  if (tag_.request == 0) return;
+  replication::Store& store = replicas_.Find(db_)->store();
+  tag_.after = store.history().committed();
+  replication::WriteResult result{tag_.request};
+  if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
+    result.reply = Bytes(result_.substr(start_));
+  }
+  if (right_until != Instant::max()) result.right_until = right_until;
+  store.results().Expect(std::move(result));
+}
+
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder)
+    : finder_(finder), tag_{NumberRequest(finder.replicas_.context().runtime)} {
+  if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
       [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<rpc::Done>> {
         for (const WriteTag& tag : call.arrived) {
-          if (const auto sent = sent_.find(tag.request); sent != sent_.end()) *sent->second = tag;
+          const auto sent = sent_.find(tag.request);
+          if (sent == sent_.end()) continue;
+          sent->second->tag_ = tag;
+          sent->second->stand_by_until_ =
+              replicas_.context().runtime.Now() + replication::AtMost(kStandBy);
         }
         co_return rpc::Done{};
       });
@@ -50,7 +72,7 @@ Task<Outcome> OutcomeFinder::Ask(NodeName host, DbId db, WriteTag tag) {
 Task<Result<Outcome>> OutcomeFinder::FindHere(DbId db, WriteTag tag) {
   using enum Outcome::Kind;
   // If only the link broke, the write may still be here. After this it can't be logged.
-  if (call_backs_.Needed(db)) co_await call_backs_.Await(db);
+  if (call_backs_.Needed(db)) co_await call_backs_.AwaitAnswers(db);
   const Failure moved = Fail(ErrorKind::kUnavailable, "it is not the primary");
   replication::Primary* primary = replicas_.PrimaryOf(db);
   if (primary == nullptr) co_return moved;

@@ -1,4 +1,4 @@
-// host/outcomes.h: what became of a forwarded write whose primary did not say.
+// host/outcomes.h: what became of a write whose primary did not say.
 //
 // A worker that is told "outcome unknown" for a pop, or for the write that files the job, loses the
 // job. So its host asks whoever leads now, which has kept the latest results. The write's fence
@@ -24,6 +24,35 @@ struct Outcome {
   Bytes result;
 };
 
+// On a primary: has a write logged with its result, as that is by then.
+class KeepingFence : public engine::Fence {
+ public:
+  // Without a tag it is kept only if it is a worker's, since all would cost too much.
+  KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result,
+               WriteTag tag = {})
+      : replicas_(replicas), db_(db), result_(result), tag_(tag) {}
+  KeepingFence(const KeepingFence&) = delete;
+  KeepingFence& operator=(const KeepingFence&) = delete;
+  virtual ~KeepingFence() = default;
+
+  // Before each run of the write, which then appends its result.
+  void OnRun(engine::Transaction& transaction) {
+    work_ = transaction.queue_work();
+    start_ = result_.size();
+  }
+  [[nodiscard]] Result<> Pass() override { return {}; }
+  void OnLogging(Instant right_until) override;
+  [[nodiscard]] const WriteTag& tag() const { return tag_; }
+
+ private:
+  replication::Replicas& replicas_;
+  DbId db_;
+  const std::string& result_;
+  WriteTag tag_;
+  std::size_t start_ = 0;
+  const engine::QueueWork* work_ = nullptr;
+};
+
 class OutcomeFinder {
  public:
   // A write that this host forwards, for as long as it waits for the outcome.
@@ -35,10 +64,15 @@ class OutcomeFinder {
     ~Sent() { finder_.sent_.erase(tag_.request); }
 
     [[nodiscard]] const WriteTag& tag() const { return tag_; }
+    // Until then its outcome must not be called unknown, unless a primary says so.
+    [[nodiscard]] Uptime stand_by_until() const { return stand_by_until_; }
 
    private:
+    friend class OutcomeFinder;
+
     OutcomeFinder& finder_;
     WriteTag tag_;
+    Uptime stand_by_until_{};
   };
 
   OutcomeFinder(replication::Replicas& replicas, CallBacks& call_backs)
@@ -53,7 +87,7 @@ class OutcomeFinder {
 
   replication::Replicas& replicas_;
   CallBacks& call_backs_;
-  boost::unordered_flat_map<std::uint64_t, WriteTag*> sent_;
+  boost::unordered_flat_map<std::uint64_t, Sent*> sent_;
 };
 
 }  // namespace neap::host

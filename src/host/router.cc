@@ -19,6 +19,7 @@ constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow
 // A new primary may be able to serve this host's tenants, and yet not attach its replica.
 constexpr Duration kElectionWait = 250ms;
 constexpr Duration kSuccessorPause = replication::kTick / 2;
+constexpr Duration kLastLook = 500ms;
 
 // Batches above the first size take turns, so that a tenant has about the second on a link.
 constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
@@ -30,6 +31,7 @@ constexpr std::size_t kFreeReplyBytes = 4 * kKiB;
 struct ClaimedReply {
   std::string text;
   tenancy::Claim claim;
+  std::shared_ptr<void> answering;
 };
 
 redis::Batch EmptyRead(redis::Login login) {
@@ -111,6 +113,14 @@ void Router::Serve(rpc::Handlers& handlers) {
   });
 }
 
+Task<> Router::Drain() {
+  const std::weak_ptr<void> earlier = std::exchange(answering_, std::make_shared<bool>());
+  const Uptime deadline = context_.runtime.Now() + 2 * tenancy::Rations::kWindow;
+  while (!earlier.expired() && context_.runtime.Now() < deadline) {
+    co_await io::Sleep(context_.runtime, replication::kTick);
+  }
+}
+
 Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward forward) {
   if (forward.batch.writes && !forward.heard) {
     co_return Fail(ErrorKind::kUnavailable, "a forwarded write came with no time to fence it by");
@@ -130,13 +140,15 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   tenancy::Claim request(tenancy::Use::kReplies, share->account);
   if (size > redis::kGuaranteedBytes && !request.TryResize(size)) co_return request.Refusal(size);
 
+  std::shared_ptr<void> answering = answering_;
   tenancy::Tab tab(share);
-  Attempt attempt =
-      co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr);
+  Attempt attempt = co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr,
+                                     fence ? fence->unlogged() : nullptr);
   if (!attempt && fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
   NEAP_CO_LET(auto redirect, std::move(attempt));
   const std::size_t reply_bytes = out.size();
-  const auto reply = std::make_shared<ClaimedReply>(std::move(out), tab.Keep(reply_bytes));
+  const auto reply =
+      std::make_shared<ClaimedReply>(std::move(out), tab.Keep(reply_bytes), std::move(answering));
   co_return Forwarded{std::move(redirect), Bytes(reply, reply->text)};
 }
 
@@ -266,7 +278,7 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
 
     const NodeName host = WhomToTry(route->record, replica, misses);
     Attempt attempt = co_await (
-        host == context_.self ? RunHere(tenant, batch, out)
+        host == context_.self ? RunHere(tenant, batch, out, started)
                               : RunAt(host, tenant, batch, out, !redirected, started, caller));
     if (caller != nullptr && context_.runtime.Now() - started >= redis::kHeldUp &&
         (attempt ? attempt->has_value()
@@ -332,14 +344,33 @@ bool Router::JustDialled(const NodeName& host) const {
 }
 
 Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& batch,
-                                      std::string& out) {
+                                      std::string& out, Uptime started) {
   tenancy::Tab tab(tenant.share());
-  co_return co_await RunHere(tenant.id(), batch, out, tab, nullptr);
+  KeepingFence fence(replicas_, tenant.id(), out);
+  const std::uint64_t epoch = tenant.route()->record.config.epoch;
+  Attempt attempt = co_await RunHere(tenant.id(), batch, out, tab, &fence, nullptr);
+  if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
+    co_await Recover(*tenant.route(), epoch, fence.tag(), started, attempt, out);
+  }
+  co_return attempt;
+}
+
+// For a write that this host logged as the primary of that epoch.
+Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime started,
+                       Attempt& attempt, std::string& out) {
+  // This host may have been paused for all of the request's time, and its client be waiting still.
+  const Duration left = std::max(started + kRequestLimit - context_.runtime.Now(), kLastLook);
+  Result<Forwarded> found =
+      co_await io::WithTimeout(context_.runtime, left, FindReply(route, context_.self, epoch, tag));
+  if (!found) co_return;
+  out.append(found->result.view());
+  attempt = std::move(found->redirect);
 }
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
-                                      tenancy::Tab& tab, engine::Fence* fence) {
-  if (call_backs_.Needed(id)) co_await call_backs_.Await(id);
+                                      tenancy::Tab& tab, KeepingFence* fence,
+                                      const CallBacks::Unlogged* unlogged) {
+  if (call_backs_.Needed(id)) co_await call_backs_.Await(id, unlogged);
   // A primary with no backups may have heard no other clock.
   if (const auto* own = replicas_.Find(id);
       own != nullptr && Logins::Overlaps(batch.login, own->record())) {
@@ -372,6 +403,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
       if (!late) late = late_at != Uptime::max() && context_.runtime.Now() >= late_at;
       if (*late) return TooLate();
       out.resize(start);
+      if (fence != nullptr) fence->OnRun(transaction);
       return redis::Execute(batch, transaction, out, {&sandboxes_, id, &culprit});
     };
     const engine::Intent intent{.writes = batch.writes,
@@ -505,6 +537,9 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
           co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));
       if (found) reply = std::move(found);
       if (reply && reply->redirect && redis::HasScript(batch)) co_return DiedWithScript(host);
+    }
+    if (!reply && write && channel->closed()) {
+      co_await io::Sleep(runtime, std::max(write->stand_by_until() - runtime.Now(), 0us));
     }
   }
   if (reply && channel->closed() && batch.writes && caller != nullptr) {

@@ -32,6 +32,9 @@ class Router final : public redis::Backend {
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
+  // Before the host exits: lets what has been forwarded so far wait for its ration, and be
+  // answered.
+  Task<> Drain();
 
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
@@ -90,9 +93,10 @@ class Router final : public redis::Backend {
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
   [[nodiscard]] bool JustDialled(const NodeName& host) const;
-  Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out);
+  Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out,
+                        Uptime started);
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out, tenancy::Tab& tab,
-                        engine::Fence* fence);
+                        KeepingFence* fence, const CallBacks::Unlogged* unlogged);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                       std::string& out, bool first_try, Uptime started, redis::Caller* caller);
@@ -100,6 +104,8 @@ class Router final : public redis::Backend {
                         std::string& out, bool first_try, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
+  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime started, Attempt& attempt,
+                 std::string& out);
   Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 
   replication::Replicas& replicas_;
@@ -111,6 +117,8 @@ class Router final : public redis::Backend {
   CallBacks& call_backs_;
   OutcomeFinder outcomes_{replicas_, call_backs_};
   tenancy::Rations rations_;
+  // Each forwarded batch has a copy, until its reply has left.
+  std::shared_ptr<void> answering_ = std::make_shared<bool>();
   redis::script::Sandboxes sandboxes_;
 };
 

@@ -14,6 +14,19 @@ constexpr auto kOtherTakes = std::to_array<std::string_view>(
     {"lmove", "blmove", "rpoplpush", "brpoplpush", "lrem", "zrem", "zpopmin", "zpopmax", "bzpopmin",
      "bzpopmax", "zmpop", "bzmpop"});
 constexpr auto kFieldSetters = std::to_array<std::string_view>({"hset", "hmset", "hsetnx"});
+constexpr auto kQueueAdders = std::to_array<std::string_view>(
+    {"zadd", "zincrby", "lpush", "rpush", "lpushx", "rpushx", "linsert"});
+
+// In these RQ's and Celery's workers register, take turns at upkeep, and answer each other. They
+// take no job without that, and only the names tell such writes from a producer's.
+constexpr auto kRqWorkerKeys =
+    std::to_array<std::string_view>({"rq:worker", "rq:clean_registries:", "rq:scheduler-lock:"});
+bool IsWorkersKey(std::string_view key) {
+  // Celery can put a prefix before all of its keys.
+  return std::ranges::any_of(kRqWorkerKeys, [key](auto start) { return key.starts_with(start); }) ||
+         key.ends_with("unacked_mutex") || key.ends_with(".pidbox") ||
+         key.substr(0, kKiB).find("_kombu.binding.") != std::string_view::npos;
+}
 
 bool IsAmong(std::span<const std::string_view> names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -23,7 +36,23 @@ std::uint64_t NameChecksum(std::string_view name) {
   return Checksum(name.substr(0, kKiB), name.size());
 }
 
+// A producer may remove an entry only to add it again, or the other way round.
+void NoteQueue(QueueWork& work, std::string_view key, bool adds) {
+  const auto checksum = static_cast<std::uint32_t>(NameChecksum(key) | 1);
+  const auto queue = std::ranges::find_if(work.queues, [checksum](const QueueWork::Queue& seen) {
+    return seen.key == checksum || seen.key == 0;
+  });
+  if (queue == work.queues.end()) {
+    work.takes = work.takes || !adds;
+    return;
+  }
+  *queue = {checksum, queue->added_to || adds};
+  work.takes = std::ranges::any_of(
+      work.queues, [](const QueueWork::Queue& seen) { return seen.key != 0 && !seen.added_to; });
+}
+
 void NoteGrowth(QueueWork& work, std::string_view name, Args args) {
+  if (IsAmong(kQueueAdders, name)) NoteQueue(work, args[1], /*adds=*/true);
   if (name == "zadd" || name == "zincrby") {
     work.added |= QueueWork::kSortedSet;
     work.member = NameChecksum(args.back());
@@ -35,6 +64,14 @@ void NoteGrowth(QueueWork& work, std::string_view name, Args args) {
   } else if (!name.starts_with("eval")) {  // A script is judged by the commands that it calls.
     work.added |= QueueWork::kOther;
   }
+}
+
+// The reply may also name one of the lists.
+std::size_t PoppedBytes(const Call& call) {
+  const std::size_t reply_bytes = call.reply.position() - call.reply_start;
+  if (IsWord(call.args[0], "lpop") || IsWord(call.args[0], "rpop")) return reply_bytes;
+  const std::size_t name_bytes = std::ranges::max(call.args, {}, &std::string_view::size).size();
+  return std::max(reply_bytes, name_bytes + 1) - name_bytes;
 }
 
 bool IsSetup(std::string_view name, Args args) {
@@ -50,14 +87,16 @@ void NoteQueueWork(Call& call, const Signature& signature) {
   if (work == nullptr || call.transaction.written_bytes() == call.written_before) return;
   work->pipelined = work->pipelined || call.may_be_left;
   const std::string_view name = signature.name;
-  if (signature.access == Access::kGrow) {
+  const bool by_worker = call.args.size() > 1 && IsWorkersKey(call.args[1]);
+  work->by_worker = work->by_worker || by_worker;
+  if (signature.access == Access::kGrow && !by_worker) {
     NoteGrowth(*work, name, call.args);
   } else if (IsAmong(kListPops, name)) {
-    work->takes = true;
-    if (!call.in_script) work->popped_bytes += call.reply.position() - call.reply_start;
+    NoteQueue(*work, call.args[1], /*adds=*/false);
+    if (!call.in_script) work->popped_bytes += PoppedBytes(call);
   } else if (IsAmong(kOtherTakes, name)) {
-    work->takes = true;
-  } else if (IsSetup(name, call.args)) {
+    NoteQueue(*work, call.args[1], /*adds=*/false);
+  } else if (signature.access == Access::kGrow || IsSetup(name, call.args)) {
     work->added |= QueueWork::kSetup;
   }
 }

@@ -8,8 +8,8 @@
 namespace neap::replication {
 namespace {
 
-// Nobody asks later than this.
-constexpr Duration kLife = kRequestLimit + kSilence;
+// Only a host that was paused asks later than kRequestLimit.
+constexpr Duration kLife = 30s;
 // So much is given up at once, so that not every write has to search for who has most.
 constexpr std::size_t kGivenUpBytes = 256 * kKiB;
 
@@ -104,7 +104,7 @@ void KeptResults::ForgetOldest() {
 
 void KeptResults::Expire() {
   while (!kept_.empty() && runtime_.Now() - kept_.front().since.uptime >= kLife) ForgetOldest();
-  if (!kept_.empty()) expiry_.Set(kSilence, [this] { Expire(); });
+  if (!kept_.empty()) expiry_.Set(kRequestLimit, [this] { Expire(); });
 }
 
 }  // namespace neap::replication

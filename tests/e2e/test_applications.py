@@ -165,7 +165,8 @@ def test_bullmq(tenant, node_clients):
 
 
 @pytest.mark.parametrize("library", ["celery", "rq"])
-def test_a_worker_that_meets_the_quota_runs_every_job(tenant, tmp_path, library):
+@pytest.mark.parametrize("starts_at_it", [False, True])
+def test_a_worker_that_meets_the_quota_runs_every_job(tenant, tmp_path, library, starts_at_it):
     folder = tmp_path / "jobs"
     folder.mkdir()
     for number in range(8):
@@ -175,9 +176,12 @@ def test_a_worker_that_meets_the_quota_runs_every_job(tenant, tmp_path, library)
             celery.Celery(broker=tenant.url).send_task("applications.note", [str(folder), number])
     command = (["rq.cli", "worker", "--url", tenant.url] if library == "rq" else
                ["celery", "-A", "applications", "worker", "-P", "solo", "--prefetch-multiplier=1"])
+    if starts_at_it:
+        tenant.reach_quota()
     with tenant.running(*command) as wait:
         wait((folder / "0").exists)
-        tenant.reach_quota()
+        if not starts_at_it:
+            tenant.reach_quota()
         (folder / "go").touch()
         wait(lambda: all((folder / str(number)).exists() for number in range(8)))
 

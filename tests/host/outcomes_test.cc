@@ -221,6 +221,29 @@ TEST(HeldResults, SoIsOneWhosePrimaryLosesItsBackupsAndStepsDown) {
   }
 }
 
+// The worker is connected to the primary itself, which is replaced while it stands still.
+TEST(HeldResults, AWorkerAtAPausedPrimaryGetsItsJobAndFilesIt) {
+  for (Duration offset{}; offset < 5ms; offset += 250us) {
+    for (const bool filing : {false, true}) {
+      Failover story(0);
+      Cluster& cluster = story.cluster;
+      if (filing) {
+        ASSERT_EQ(story.client.Do({"LPOP", "jobs"}), "a");
+        story.client.Do({"MULTI"});
+        story.client.Do({"ZADD", "index", "1", "tag"});
+        story.client.Do({"HSET", "unacked", "tag", "a"});
+      }
+      filing ? story.client.Send({"EXEC"}) : story.client.Send({"BLPOP", "jobs", "0"});
+      cluster.world().RunFor(offset);
+      cluster.machine(0).runtime().Pause();
+      cluster.world().RunFor(offset % 500us == 0us ? 2s : 6s);
+      cluster.machine(0).runtime().Resume();
+      EXPECT_EQ(story.client.Receive(), filing ? "[1 1]" : "[jobs a]") << ToSeconds(offset);
+      EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
+    }
+  }
+}
+
 TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
   using replication::KeptResults;
   sim::World world;
@@ -245,7 +268,7 @@ TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
   EXPECT_LE(kept_bytes, KeptResults::Budget::kMostBytes);
   EXPECT_NE(quiet.Find(1, 0), nullptr);
   loud.pop_back();
-  world.RunFor(7s);
+  world.RunFor(35s);
   EXPECT_EQ(budget.used_bytes(), 0);
 }
 

@@ -1,6 +1,5 @@
 // On a full disk, and far past its quota, a database takes whatever leaves no more of it.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -232,23 +231,70 @@ TEST_P(Removals, AreNoExcuseToStoreAValueAgainWithoutEnd) {
 
 INSTANTIATE_TEST_SUITE_P(FullDiskOrQuota, Removals, testing::Bool());
 
-class WorkersAtTheQuota : public Removals {};
+class WorkersAtTheQuota : public Removals {
+ protected:
+  void SetQuota(std::uint64_t bytes) {
+    cluster_.Change([bytes](catalog::Database& record) { record.settings.max_bytes = bytes; });
+    cluster_.world().RunFor(1s);
+  }
+};
 
 // RQ's worker registers itself before it takes a job.
-TEST_P(WorkersAtTheQuota, ShouldBeAbleToStart) {
-  const std::string reply = DoBlock(
-      {{"HSET", "rq:worker:new", "queues", "list"}, {"SADD", "rq:workers", "rq:worker:new"}});
-  EXPECT_THAT(reply, testing::AnyOf("[1 1]", testing::HasSubstr("its limit")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1 1]") << "bug 14.1", "bug 14.1");
+TEST_P(WorkersAtTheQuota, CanStart) {
+  EXPECT_EQ(DoBlock({{"HSET", "rq:worker:new", "queues", "list"},
+                     {"SADD", "rq:workers", "rq:worker:new"}}),
+            "[1 1]");
+  EXPECT_EQ(Do({"SADD", "prefix:_kombu.binding.celeryev", "worker"}), "1");
+  ExpectRefused({"HSET", "rq:worker:new", "large", std::string(9000, 'v')});
+  EXPECT_THAT(DoBlock({{"SADD", "rq:workers", "another"}, {"SET", "new", "data"}}),
+              testing::HasSubstr("its limit"));
 }
 
-TEST_P(WorkersAtTheQuota, ShouldFileALargeJobThatWasPoppedBeforeAFailover) {
+TEST_P(WorkersAtTheQuota, AreNotThoseWhoPutBackWhatTheyTake) {
+  for (const std::string needless :
+       {"redis.call('ZADD', 'spare', 0, 'm') redis.call('ZREM', 'spare', 'm')",
+        "redis.call('ZREM', 'zset', ARGV[1]) redis.call('ZADD', 'zset', 1, ARGV[1])",
+        "redis.call('LREM', 'list', 1, ARGV[1]) redis.call('LPUSH', 'list', ARGV[1])"}) {
+    ExpectRefused(
+        {"EVAL", needless + " return redis.call('APPEND', 'new', 'data')", "0", Member(0)});
+  }
+}
+
+TEST_P(WorkersAtTheQuota, MakeNoRoomByTheNameOfAList) {
+  const std::string name(20'000, 'n');
+  SetQuota(0);
+  ASSERT_EQ(Do({"RPUSH", name, "j"}), "1");
+  SetQuota(1);
+  Do({"BLPOP", name, "0"});
+  ASSERT_EQ(Do({"EXISTS", name}), "0");
+  EXPECT_THAT(DoBlock({{"ZADD", "index", "1", "tag"}, {"HSET", "unacked", "tag", name}}),
+              testing::HasSubstr("its limit"));
+}
+
+TEST_P(WorkersAtTheQuota, MakeNoKeysWithoutEndBesideRemovals) {
+  constexpr int kRounds = kMembers;
+  const auto members = [](const char* verb, int round) {
+    Command command{verb, "set"};
+    for (int i = 0; i < 10; ++i) command.push_back(fmt::format("{}-{}", round, i));
+    return command;
+  };
+  SetQuota(0);
+  for (int round = 0; round < kRounds; ++round) ASSERT_EQ(Do(members("SADD", round)), "10");
+  SetQuota(1);
+  std::string reply;
+  for (int round = 0; round < kRounds; ++round, cluster_.world().RunFor(1s)) {
+    std::string name(60'000, '\0');
+    for (char& byte : name) byte = static_cast<char>(cluster_.world().random().Next());
+    reply = DoBlock({members("SREM", round), {"LMOVE", "list", name, "LEFT", "LEFT"}});
+  }
+  EXPECT_THAT(reply, testing::HasSubstr("its limit"));
+}
+
+TEST_P(WorkersAtTheQuota, FileALargeJobThatWasPoppedBeforeAFailover) {
   const std::string job(10'000, 'j');
-  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = 0; });
-  cluster_.world().RunFor(1s);
+  SetQuota(0);
   ASSERT_EQ(Do({"RPUSH", "jobs", job, job}), "2");
-  cluster_.Change([](catalog::Database& record) { record.settings.max_bytes = 1; });
-  cluster_.world().RunFor(1s);
+  SetQuota(1);
   const auto file = [&](const std::string& tag) {
     return DoBlock({{"ZADD", "index", "1", tag}, {"HSET", "unacked", tag, job}}, /*host=*/1);
   };
@@ -258,9 +304,9 @@ TEST_P(WorkersAtTheQuota, ShouldFileALargeJobThatWasPoppedBeforeAFailover) {
   ASSERT_EQ(Do({"LPOP", "jobs"}), job);
   cluster_.machine(0).Kill();
   cluster_.world().RunFor(3s);
-  const std::string reply = file("second");
-  EXPECT_THAT(reply, testing::AnyOf("[1 1]", testing::HasSubstr("its limit")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "[1 1]") << "bug 14.1", "bug 14.1");
+  EXPECT_EQ(file("second"), "[1 1]");
+  cluster_.world().RunFor(1min);
+  EXPECT_THAT(file("third"), testing::HasSubstr("its limit"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Quota, WorkersAtTheQuota, testing::Values(false));
