@@ -1,10 +1,10 @@
-# 21.111, 22.130 and 22.131: results that were kept, but not told or not counted
+# 21.111, 22.130 and 22.4: results that were kept, but not told or not counted
 
 | id | found by | how it showed | cause |
 | --- | --- | --- | --- |
 | 21.111 | a test of the fix for [21.24](21.24-jobs-lost-in-a-failover.md), by a model that had not written it | A link was reset. `LPOP` got `outcome unknown` if a backup took 0.5 s, and then committed. `SET NX EX` got it too, and had the lock. | A result that had yet to commit counted as unknown for good. Only a backup's clock could vouch for one that rested on the time. |
 | 22.130 | a reading of the code for that | A primary lost its backups and stepped down. The pop that it had logged got `outcome unknown`, though its successor had the result. | The forwarder asked only if its link had closed. |
-| 22.131 | a reading of the fix for 21.24 | Each replica kept up to 2 MiB, so 3,000 could take 6 GiB beyond the host's stated memory. | There was no limit for the host. |
+| 22.4 | an audit by a model that had not written the fix | Each replica kept up to 2 MiB. With 600 tenants, hosts took 2,650 MiB where 688 was stated. | There was no limit for the host. |
 
 **Fix.** A forwarder asks after any `outcome unknown`, for as long as its 4 s last. Whoever leads tells a kept result on the terms of any reply: once it has committed, and two clocks bear out its time
 as of when that replica logged it. Until then it has the forwarder ask again. One backup's raw wall clock no longer decides.
