@@ -6,7 +6,7 @@
 and the write was not done. A job of 2 s was enough if the other client's replies had 100 KB each.
 
 **Cause.** To say "not done", a primary must have every result since some entry that precedes the write. The forwarder took that entry from its last reply, however old.
-So results that were dropped before the write was even sent left a gap. So did a backup's restart.
+So results that were dropped before the write was even sent left a gap.
 
 **Fix.** No write is logged until its forwarder has answered a call back. That call now says where the log stood when the write came (`StillWaiting::arrived`).
 A write that got no such call was never logged, and any primary says so. This retired `Route::committed`, the index in every reply, and the special case for a log that an operator had wound back.

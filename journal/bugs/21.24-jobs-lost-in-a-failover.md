@@ -19,7 +19,7 @@ A result that rests on the time is told only if a backup's clock bore it out.
 if no primary can be reached, where it could come after 0.2 s.
 
 **What no server can cure.** If the worker's own host dies, or its connection breaks, a pop that has committed may never be read. The database can't tell that from a pop that was read and acted on,
-so to put the job back would hand some out twice. Redis loses the job too.
+so to put the job back would hand some out twice. Redis loses the job too: a client that sent `BRPOP` and closed without reading left the list empty on both.
 
 **What is left.** An outage of over 4 s gives the second write `TRYAGAIN`, and these workers exit on that as well. Holding it for longer would make stock clients resend.
 `Outcomes.APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest` shows that, and is expected to fail.

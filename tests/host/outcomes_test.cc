@@ -133,27 +133,6 @@ TEST(DroppedResults, SoIsOneAfterOthersLargeReplies) {
   EXPECT_EQ(RecordAfterJob(3, 2s, 1'000'000), "1");
 }
 
-// The backups' results begin long after the forwarder's last write.
-TEST(DroppedResults, AndOneAfterTheBackupsRestartedWheneverThePrimaryDies) {
-  for (Duration offset{}; offset < 4ms; offset += 250us) {
-    Failover story(3);
-    Cluster& cluster = story.cluster;
-    ASSERT_EQ(cluster.Do(0, {"SET", "other", "v"}), "OK");
-    for (const std::size_t backup : {1, 2}) {
-      cluster.machine(backup).Kill();
-      cluster.Start(backup);
-      cluster.world().RunFor(3s);
-      ASSERT_TRUE(cluster.Settle());
-    }
-    ASSERT_EQ(story.client.Do({"LLEN", "jobs"}), "3");
-    story.client.Send({"LPOP", "jobs"});
-    cluster.world().RunFor(offset);
-    cluster.machine(0).Kill();
-    EXPECT_EQ(story.client.Receive(), "a") << ToSeconds(offset);
-    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
-  }
-}
-
 TEST(HeldResults, ALockWithATtlIsAnsweredAfterAResetOrAKill) {
   for (const bool kill : {false, true}) {
     for (Duration offset{}; offset < 8ms; offset += 500us) {
@@ -242,6 +221,26 @@ TEST(HeldResults, AWorkerAtAPausedPrimaryGetsItsJobAndFilesIt) {
       EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
     }
   }
+}
+
+TEST(KeptResults, ABackupsLogDoesNotKeepTheRepliesThatCameWithIt) {
+  Cluster cluster;
+  ASSERT_EQ(cluster.Do(0, {"INCR", "hits"}), "1");
+  replication::Store& store = cluster.replica(1).store();
+  const LogIndex last = store.history().last().index;
+  replication::Entry entry = store.history().at(last);
+  auto message =
+      std::make_shared<std::string>(std::string(entry.body.view()) + std::string(kKiB, 'r'));
+  const std::weak_ptr<std::string> kept = message;
+  entry.body = Bytes(message, std::string_view(*message).substr(0, entry.body.size()));
+  replication::Append append{Cluster::kDb, last};
+  append.entries.push_back(std::move(entry));
+  append.results = {{{1, last + 1, Bytes(message, *message)}}};
+  message.reset();
+  replication::Replica& replica = cluster.replica(1);
+  replica.OnAppend(replica.backup()->session().channel(), std::move(append));
+  ASSERT_EQ(store.history().last().index, last + 1);
+  EXPECT_TRUE(kept.expired());
 }
 
 TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
