@@ -55,8 +55,12 @@ TEST_F(SlowForwarder, ItsWriteThatWasGivenUpDoesNotUndoTheNext) {
     slow_.Send({"SET", "k", "late"});
     world_.RunFor(offset);
     for (const std::size_t host : {0, 1, 2}) {
-      cluster_.machine(host).runtime().PauseWithClocks(/*wall_too=*/host == 0);
+      cluster_.machine(host).runtime().PauseWithClocks(/*wall_too=*/host == 0 &&
+                                                       offset % 20ms == 0ms);
     }
+    forwarder_.conditions().latency = {6s, 6s};  // So its hanging up comes much later.
+    world_.RunFor(500ms);
+    forwarder_.conditions().latency = {200ms, 200ms};
     ASSERT_THAT(slow_.Receive(), testing::AnyOf("OK", testing::HasSubstr("outcome unknown")));
     forwarder_.Cut(primary.network());
     direct_.Send({"SET", "k", "next"});
