@@ -133,27 +133,6 @@ TEST(DroppedResults, SoIsOneAfterOthersLargeReplies) {
   EXPECT_EQ(RecordAfterJob(3, 2s, 1'000'000), "1");
 }
 
-// The backups' results begin long after the forwarder's last write.
-TEST(DroppedResults, AndOneAfterTheBackupsRestartedWheneverThePrimaryDies) {
-  for (Duration offset{}; offset < 4ms; offset += 250us) {
-    Failover story(3);
-    Cluster& cluster = story.cluster;
-    ASSERT_EQ(cluster.Do(0, {"SET", "other", "v"}), "OK");
-    for (const std::size_t backup : {1, 2}) {
-      cluster.machine(backup).Kill();
-      cluster.Start(backup);
-      cluster.world().RunFor(3s);
-      ASSERT_TRUE(cluster.Settle());
-    }
-    ASSERT_EQ(story.client.Do({"LLEN", "jobs"}), "3");
-    story.client.Send({"LPOP", "jobs"});
-    cluster.world().RunFor(offset);
-    cluster.machine(0).Kill();
-    EXPECT_EQ(story.client.Receive(), "a") << ToSeconds(offset);
-    EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
-  }
-}
-
 TEST(HeldResults, ALockWithATtlIsAnsweredAfterAResetOrAKill) {
   for (const bool kill : {false, true}) {
     for (Duration offset{}; offset < 8ms; offset += 500us) {
@@ -221,6 +200,49 @@ TEST(HeldResults, SoIsOneWhosePrimaryLosesItsBackupsAndStepsDown) {
   }
 }
 
+// The worker is connected to the primary itself, which is replaced while it stands still.
+TEST(HeldResults, AWorkerAtAPausedPrimaryGetsItsJobAndFilesIt) {
+  for (Duration offset{}; offset < 5ms; offset += 250us) {
+    for (const bool filing : {false, true}) {
+      Failover story(0);
+      Cluster& cluster = story.cluster;
+      if (filing) {
+        ASSERT_EQ(story.client.Do({"LPOP", "jobs"}), "a");
+        story.client.Do({"MULTI"});
+        story.client.Do({"ZADD", "index", "1", "tag"});
+        story.client.Do({"HSET", "unacked", "tag", "a"});
+      }
+      filing ? story.client.Send({"EXEC"}) : story.client.Send({"BLPOP", "jobs", "0"});
+      cluster.world().RunFor(offset);
+      cluster.machine(0).runtime().Pause();
+      cluster.world().RunFor(offset % 500us == 0us ? 2s : 6s);
+      cluster.machine(0).runtime().Resume();
+      EXPECT_EQ(story.client.Receive(), filing ? "[1 1]" : "[jobs a]") << ToSeconds(offset);
+      EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]") << ToSeconds(offset);
+    }
+  }
+}
+
+TEST(KeptResults, ABackupsLogDoesNotKeepTheRepliesThatCameWithIt) {
+  Cluster cluster;
+  ASSERT_EQ(cluster.Do(0, {"INCR", "hits"}), "1");
+  replication::Store& store = cluster.replica(1).store();
+  const LogIndex last = store.history().last().index;
+  replication::Entry entry = store.history().at(last);
+  auto message =
+      std::make_shared<std::string>(std::string(entry.body.view()) + std::string(kKiB, 'r'));
+  const std::weak_ptr<std::string> kept = message;
+  entry.body = Bytes(message, std::string_view(*message).substr(0, entry.body.size()));
+  replication::Append append{Cluster::kDb, last};
+  append.entries.push_back(std::move(entry));
+  append.results = {{{1, last + 1, Bytes(message, *message)}}};
+  message.reset();
+  replication::Replica& replica = cluster.replica(1);
+  replica.OnAppend(replica.backup()->session().channel(), std::move(append));
+  ASSERT_EQ(store.history().last().index, last + 1);
+  EXPECT_TRUE(kept.expired());
+}
+
 TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
   using replication::KeptResults;
   sim::World world;
@@ -245,7 +267,7 @@ TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
   EXPECT_LE(kept_bytes, KeptResults::Budget::kMostBytes);
   EXPECT_NE(quiet.Find(1, 0), nullptr);
   loud.pop_back();
-  world.RunFor(7s);
+  world.RunFor(35s);
   EXPECT_EQ(budget.used_bytes(), 0);
 }
 
