@@ -8,6 +8,8 @@
 
 **Fix.** Each host keeps links to two other machines (`Neighbours`), and a lone replica goes by the same rules as any database. A new primary first waits until one answers, for up to 3 s.
 
+The first version fell back on its own clock as soon as the last neighbour refused a call. The random test then ended locks early while that one rebooted, and in 3 seeds of 800 expired keys by a fast clock. It now waits those 3 s too.
+
 **Cost.** Its commands that need the time wait for a neighbour's heartbeat. If both neighbours freeze, they wait up to 3 s. In a cluster of two machines, the other's fast clock can now [refuse them](21.71-an-outvoted-clock.md).
 The tests of an only clock had used a lone replica among five machines. They now put its fellow hosts on its machine, and assert what they did.
 

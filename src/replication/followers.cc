@@ -106,7 +106,12 @@ clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) 
     return estimate.Hear(now, reading, {});
   const Witnesses witnesses = OtherClocks(now);
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
-  if (quorum_ == 1) return only_clock(arbiter.CorrectOwn({wall, wall}));
+  if (quorum_ == 1) {
+    // What has expired stays so, and the other machine may only be restarting.
+    const bool may_be_fast = own.error() > clock::kTolerance || reading.earliest < wall;
+    if (may_be_fast && AwaitsAClock()) return estimate.Hear(now, reading, {});
+    return only_clock(arbiter.CorrectOwn({wall, wall}));
+  }
   // Left on one machine, it has that one's clock, and what that would read without its error.
   const Duration error = arbiter.own() != nullptr ? Duration::zero() : own.error();
   const clock::Reading other{reading.earliest - error, reading.latest - error};

@@ -410,6 +410,22 @@ TEST(ALoneReplica, ExpiresNothingByAFastClockThatOthersOutvote) {
   }
 }
 
+TEST(ALoneReplica, NorWhileTheOnlyOtherHostRestarts) {
+  Scene scene(3);
+  scene.KeepOneReplica();
+  scene.cluster.machine(2).Kill();
+  scene.Prepare(30min);
+  scene.runtime(0).SetClockError(1h);
+  scene.world.RunFor(5s);
+  scene.cluster.machine(1).Kill();
+  scene.world.RunFor(500ms);
+  scene.AskAndJudge();
+  scene.cluster.Start(1);
+  scene.runtime(0).SetClockError(0s);
+  scene.world.RunFor(5s);
+  EXPECT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
+}
+
 TEST(AWriteAfterAStandstill, FindsNoKeyThatEndedInIt) {
   const std::vector<std::vector<std::string_view>> commands{
       {"PERSIST", "session"},
