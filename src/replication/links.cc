@@ -50,10 +50,6 @@ clock::Reading Link::Clock(Uptime now) const {
   return {sample_.clock.earliest + AtLeast(now - sample_.answered), LatestBy(sharpest_, now)};
 }
 
-void Link::Resample() {
-  if (pings_.empty()) Want(next_beat());
-}
-
 // One hiccup lengthens no time to live.
 void Link::OnSample(Beat beat, const clock::Sample& sample) {
   sample_ = sample;

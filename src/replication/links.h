@@ -61,8 +61,6 @@ class Link final : public Confirmer {
   [[nodiscard]] const clock::Sample& sample() const { return sample_; }
   // When it was last found further on than this host's count allows, by a silence or more.
   [[nodiscard]] Uptime leapt() const { return leapt_; }
-  // Sees that another sample is on its way.
-  void Resample();
 
   // For each request that needs a lease. One is short, and lapses between the heartbeats of a link
   // that has had no such request lately.

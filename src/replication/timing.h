@@ -17,7 +17,7 @@ inline constexpr Duration kBeatGap = 100us;
 // A heartbeat may take this much longer than the last, and still bear out the time that came of
 // that.
 inline constexpr Duration kJitter = 20ms;
-// A write that used the time waits this long for heartbeats that are quick enough to bear it out.
+// A reply waits no longer for a time that slow heartbeats have put off.
 inline constexpr Duration kClockPatience = 2s;
 static_assert(kJitter < clock::kLeeway && kClockPatience <= clock::kDoubt);
 // A desk's read that is not confirmed within this is run again on the loop.
