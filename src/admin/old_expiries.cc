@@ -100,6 +100,7 @@ Result<> CheckKept(const std::vector<ExpiryQuestion>& stored,
 
 // In a family that had no TTL under 0.2, `family` would have writes clear the tenant's expiries.
 void ExpiryQuestion::AnswerWithOthers(ExpiryOwner owner) {
+  if (settled) return;
   if (!bystander || owner != ExpiryOwner::kFamily) retention.old_expiries = owner;
 }
 
@@ -149,7 +150,10 @@ Task<Result<std::vector<ExpiryAnswers>>> AskAboutDatabases(Cluster& cluster, For
   // Version 0.4 asked about each family that had a TTL then. The rest may have got their first
   // since.
   const bool in_force = format >= Format::kV4;
-  for (ExpiryQuestion& question : questions) question.bystander |= in_force && Unanswered(question);
+  if (in_force && std::ranges::any_of(questions, Unanswered)) {
+    for (ExpiryQuestion& question : questions)
+      (Unanswered(question) ? question.bystander : question.settled) = true;
+  }
   const std::vector<ExpiryQuestion> stored = questions;
   NEAP_CO_TRY(AskAll(ask, questions));
   if (in_force) NEAP_CO_TRY(CheckKept(stored, questions));

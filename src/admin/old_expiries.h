@@ -23,6 +23,7 @@ struct ExpiryQuestion {
   engine::Retention retention;  // The answer goes in `old_expiries`. An earlier run's may be there.
   // Another family's TTL, or a later one, explains why it seems to have had one under 0.2.
   bool bystander = false;
+  bool settled = false;  // Its answer is in force, and one for many is meant for the others.
 };
 
 // Answers them all, or fails. It is not called with none.

@@ -115,10 +115,7 @@ class Rebuild {
   [[nodiscard]] const std::vector<std::string>& losses() const { return losses_; }
 
   [[nodiscard]] Result<> CheckNoneServes() const {
-    const auto overruled = [](const Lost& lost) {
-      return lost.kind != kWhole && lost.kind != kDropped;
-    };
-    if (std::ranges::none_of(lost_, overruled)) return {};
+    if (losses_.empty()) return {};
     const std::vector<catalog::Node> hosts = MayBeServing(cluster_, survey_);
     return hosts.empty() ? Result<>() : consent_.check_stopped(hosts);
   }

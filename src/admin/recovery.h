@@ -36,7 +36,7 @@ struct Consent {
   std::vector<std::string> revive;
   // From ListLosses. If more than this would be lost, nothing is done.
   std::optional<std::vector<std::string>> shown;
-  // Asked before anything is done, if silent hosts may still be serving what would be overruled.
+  // Asked before anything is done, if silent hosts may still be serving what would be given up.
   CheckStopped check_stopped = [](const std::vector<catalog::Node>&) { return Result<>(); };
 };
 

@@ -23,6 +23,16 @@ Failure MayHaveSoundCopy(const NodeName& host) {
               host);
 }
 
+Result<> CheckNoFolderReplaced(const Verification& verification) {
+  for (const auto& [host, verified] : verification.replicas) {
+    for (const std::string& problem : verified.problems) {
+      if (problem.starts_with(host::kNotItsFiles))
+        return Fail(ErrorKind::kUnavailable, "{}: {}", host, problem);
+    }
+  }
+  return {};
+}
+
 Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
   const Uptime deadline = cluster.runtime().Now() + kFailoverLimit;
   while (cluster.runtime().Now() < deadline) {
@@ -38,8 +48,8 @@ Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
 
 Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
   NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
-  const Verification verification = co_await VerifyMembers(cluster, record);
   const std::vector<NodeName> members = Members(record);
+  const Verification verification = co_await VerifyReplicas(cluster, record.id, members);
   std::map<FileId, std::size_t> damaged_copies;
   for (const NodeName& host : members) {
     const auto verified = verification.replicas.find(host);
@@ -51,18 +61,20 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
     if (copies == members.size()) lost.push_back(file);
   }
   if (lost.empty()) co_return lost;
-  for (const auto& [host, verified] : verification.replicas) {
-    for (const std::string& problem : verified.problems) {
-      if (problem.starts_with(host::kNotItsFiles))
-        co_return Fail(ErrorKind::kUnavailable, "{}: {}", host, problem);
-    }
-  }
+  NEAP_CO_TRY(CheckNoFolderReplaced(verification));
   // A former member may have the files too.
   const DatabaseView view = co_await View(cluster, record);
+  std::vector<NodeName> former;
   for (const catalog::Holder& holder : record.holders) {
-    if (!IsMember(record, holder.host) && view.Unseen(holder.host))
-      co_return MayHaveSoundCopy(holder.host);
+    if (IsMember(record, holder.host)) continue;
+    if (view.Unseen(holder.host)) co_return MayHaveSoundCopy(holder.host);
+    if (view.replicas.contains(holder.host)) former.push_back(holder.host);
   }
+  const Verification of_former = co_await VerifyReplicas(cluster, record.id, former);
+  for (const NodeName& host : former) {
+    if (!of_former.replicas.contains(host)) co_return MayHaveSoundCopy(host);
+  }
+  NEAP_CO_TRY(CheckNoFolderReplaced(of_former));
   // So may a disk that is not mounted. A host that was removed has been given up.
   for (const catalog::Holder& entry : view.record.removed) {
     const auto folder = purge::FormerFolder::Of(entry);

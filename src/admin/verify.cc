@@ -67,8 +67,8 @@ bool IsSurplus(const catalog::Database& record, const NodeName& host) {
 
 }  // namespace
 
-Task<Verification> VerifyMembers(Cluster& cluster, catalog::Database record) {
-  co_return Judge(co_await Read(cluster, record.id, Members(record)));
+Task<Verification> VerifyReplicas(Cluster& cluster, DbId id, std::vector<NodeName> hosts) {
+  co_return Judge(co_await Read(cluster, id, std::move(hosts)));
 }
 
 // One that joins during the reading is read next.

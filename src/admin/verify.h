@@ -20,7 +20,7 @@ struct Verification {
 // Leaves out the replicas that a move is still filling, or has removed meanwhile, if the database
 // has all of its copies without them.
 Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name);
-// Reads every member's.
-Task<Verification> VerifyMembers(Cluster& cluster, catalog::Database record);
+// Leaves out none of these.
+Task<Verification> VerifyReplicas(Cluster& cluster, DbId id, std::vector<NodeName> hosts);
 
 }  // namespace neap::admin

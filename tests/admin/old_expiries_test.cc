@@ -324,6 +324,20 @@ TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
   EXPECT_TRUE(APushRenews("jobs"));
 }
 
+// Bug 22.62.
+TEST_F(OldExpiries, OneAnswerForTheRestLeavesThoseThatVersion04Got) {
+  MarkUpgraded();
+  rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
+  rig.Change([](catalog::Database& record) {
+    record.settings.retention[0].old_expiries = ExpiryOwner::kFamily;
+  });
+  rig.Must(ChangeDatabase(rig.admin(), "acme",
+                          {.add_families = {"cache"}, .family = "cache", .default_ttl = 1h}));
+  ASSERT_EQ(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kTenant))), "");
+  EXPECT_EQ(rig.Record().settings.RetentionOf("cache").old_expiries, ExpiryOwner::kTenant);
+  EXPECT_TRUE(APushRenews("jobs"));
+}
+
 TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {
   MarkUpgraded();
   rig.Change([](catalog::Database& record) { record.settings.retention.clear(); });

@@ -117,6 +117,10 @@ TEST_F(OverruledHosts, AnOverrideThatNeverTookEffectCostsNothing) {
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "given up");
 }
 
+Result<> Refuse(const std::vector<catalog::Node>& hosts) {
+  return Fail(ErrorKind::kInvalid, "{}", NameSome(hosts));
+}
+
 class OverruledHostsThatRunOn : public LostCatalogTest {
  protected:
   // Hosts 0 and 1 then serve, and reach only each other.
@@ -173,11 +177,16 @@ TEST_F(OverruledHostsThatRunOn, AreNotOverruledIfTheyWentOnWhileTheOperatorThoug
 TEST_F(OverruledHostsThatRunOn, KeepARebuildFromAcceptingALoss) {
   CutOffTheTwoInSync();
   LoseTheCatalog();
-  const auto refuse = [](const std::vector<catalog::Node>& hosts) -> Result<> {
-    return Fail(ErrorKind::kInvalid, "{}", NameSome(hosts));
-  };
-  EXPECT_EQ(Refusal(RebuildCatalog(Operator(), true, {.check_stopped = refuse})), "host-0, host-1");
+  EXPECT_EQ(Refusal(RebuildCatalog(Operator(), true, {.check_stopped = Refuse})), "host-0, host-1");
   EXPECT_THAT(rig.Must(rig.admin().catalog().List()), IsEmpty());
+}
+
+// Bug 22.60. No host that answers knows of the database, and its name would be freed.
+TEST_F(OverruledHostsThatRunOn, KeepTheirDatabasesName) {
+  Kill({0, 1, 2});
+  LoseTheCatalog();
+  EXPECT_EQ(Refusal(RebuildCatalog(Operator(), true, {.check_stopped = Refuse})),
+            "host-0, host-1, host-2");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/verify.h"
+#include "host/files_folder.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -61,6 +62,19 @@ TEST_F(Salvage, WaitsForADiskThatIsNotMounted) {
   rig_.world().RunFor(1min);
   EXPECT_THAT(rig_.Must(FindLostFiles(rig_.admin(), "acme")), testing::IsEmpty());
   rig_.ExpectFilled(0, Rig::kKeys, std::string(300, 'v'));
+}
+
+// Bug 22.61. The simulated disks leave no such note by themselves.
+TEST_F(Salvage, WaitsForAReplacedFolderOfFilesOnAHostThatItHasLeft) {
+  DamageCopies(3);
+  rig_.Must(rig_.machine(2).disk().Create(host::kFilesReplaced));
+  rig_.Must(VerifyDatabase(rig_.admin(), "acme"));
+  rig_.Change([](catalog::Database& record) { record.wanted = {"host-0", "host-1", "host-3"}; });
+  rig_.world().RunFor(1min);
+  ASSERT_FALSE(IsMember(rig_.Record(), "host-2"));
+  const auto lost = rig_.world().Run(FindLostFiles(rig_.admin(), "acme"));
+  ASSERT_FALSE(lost);
+  EXPECT_THAT(lost.error().message, HasSubstr("host-2: its folder `files`"));
 }
 
 TEST_F(Salvage, DoesNotWaitForAFormerFolderOfAHostThatWasRemoved) {

@@ -61,7 +61,7 @@ Result<> Prompt(std::vector<ExpiryQuestion>& questions) {
   bool explained = false;
   ExpiryOwner for_the_rest = ExpiryOwner::kUnsaid;
   for (ExpiryQuestion& question : questions) {
-    auto& [database, family, retention, bystander] = question;
+    auto& [database, family, retention, bystander, settled] = question;
     if (retention.old_expiries == ExpiryOwner::kUnsaid) question.AnswerWithOthers(for_the_rest);
     if (retention.old_expiries != ExpiryOwner::kUnsaid) continue;
     if (!std::exchange(explained, true)) {
