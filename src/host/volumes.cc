@@ -8,6 +8,7 @@
 
 #include "base/rare.h"
 #include "catalog/folder_history.h"
+#include "host/old_folder.h"
 
 namespace neap::host {
 namespace {
@@ -90,10 +91,14 @@ Task<Result<>> Volumes::Open(Replicas& replicas) {
     replicas.GiveUp(context, outcome.error());
   }
   NEAP_CO_TRY(CallRoll());
-  const bool unlisted = co_await MayBeUnlisted(replicas);
-  const bool lacks_some = unlisted || !missing_.empty();
+  if (co_await MayBeUnlisted(replicas)) {
+    co_return Fail(
+        ErrorKind::kSystem,
+        "each data folder either can't be read or has no label, so none can be shown to be this "
+        "host's. Mend those that fail or, if they are gone for good, leave them out of `dir`");
+  }
   for (Context& context : replicas.contexts()) {
-    if (!lacks_some || Enrolled(volumes_, of(context))) continue;
+    if (missing_.empty() || Enrolled(volumes_, of(context))) continue;
     Rare<"host: a data folder was missing">();
     of(context).stranger = !context.failure;
     replicas.GiveUp(context,
@@ -113,7 +118,15 @@ Task<bool> Volumes::MayBeUnlisted(Replicas& replicas) {
   const auto known = co_await catalog::ReadFolders(any.catalog.consensus(), any.self);
   if (!known) co_return true;
   const auto kept = [this](FolderId id) { return std::ranges::count(given_up_, id) == 0; };
-  co_return known->has_value() && std::ranges::count_if((*known)->used, kept) > 1;
+  if (known->has_value()) co_return std::ranges::count_if((*known)->used, kept) > 1;
+  // The host is new, or the catalog was lost. A new one has no log.
+  for (const Context& context : replicas.contexts()) {
+    if (context.failure) continue;
+    const auto log =
+        co_await io::WithTimeout(runtime_, kLabelLimit, ReadLogFormat(of(context).disk));
+    if (!log || log->has_value()) co_return true;
+  }
+  co_return false;
 }
 
 Result<> Volumes::CallRoll() {

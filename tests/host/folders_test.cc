@@ -143,6 +143,18 @@ TEST_F(Folders, OneWithNoLabelIsNotTakenWhileTheOthersCannotBeRead) {
   EXPECT_THAT(Beta().config.in_sync, Not(Contains("host-0")));
 }
 
+// Bug 22.64.
+TEST_F(Folders, NorIfTheCatalogIsLost) {
+  cluster.machine(0).Kill();
+  disk(1).RemoveAll(kLabelPath);
+  Break(disk(0));
+  world.consensus().Wipe();
+  Restart({0, 1});
+  world.RunFor(2min);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("has no label"));
+  EXPECT_THAT(disk(1).Paths(), Not(Contains(kLabelPath)));
+}
+
 TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   Break(disk(1));
   EXPECT_LT(WriteFor("beta", 5s), 1s);
