@@ -8,6 +8,9 @@
 
 **Fix.** Step 1 now skips to the last step if nothing was set aside. Having the host set aside a whole log too lost: it would hold up purges whenever a run file is missing. There is no cost.
 
+**22.63.** A test of that fix had the labels come last. The host had gone by a new id, so the real one read as a folder that it had left. Step 6 now deletes such labels, and the host goes by its records.
+The ids that it had stay listed until they are given up. The test is `test_a_folder_whose_labels_came_last_is_put_together_without_them`.
+
 **Why it was missed.** The test of those steps held back only `log` or `checkpoints`.
 
 **Test.** `test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files`.

@@ -178,6 +178,26 @@ def test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files(start_clu
     assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
 
 
+def test_a_folder_whose_labels_came_last_is_put_together_without_them(start_cluster, tmp_path):
+    """Bug 22.63, and the manual's step 6."""
+    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster.create("acme").set("key", "value")
+    folder = Path(cluster.node("host-0")["dir"])
+    cluster.kill("host-0")
+    late = [Path(shutil.move(label, tmp_path)) for label in list(folder.glob("label*"))]
+    cluster.up()
+    assert cluster.redis("acme").get("key") == b"value"
+
+    cluster.kill("host-0")
+    for label in late:
+        shutil.copy(label, folder)
+    assert "no longer finds its data folder" in cluster.log("host-0")
+    for label in list(folder.glob("label*")):
+        label.unlink()
+    cluster.up()
+    assert cluster.redis("acme").get("key") == b"value"
+
+
 def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster, monkeypatch):
     """Its purges would miss those files."""
     if not (RELEASES / "0.3" / "neap").exists():
