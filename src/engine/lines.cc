@@ -161,23 +161,27 @@ std::vector<Instant> Lines::YetToLook(KeyHash key, Role role, std::size_t most) 
   const auto ready = ready_.find(key);
   if (ready == ready_.end() || !ready->second.roles.contains(role)) return clients;
   const Progress& progress = ready->second.roles.at(role);
-  for (auto since = FirstFrom(key, role, progress.next); since && clients.size() < most;
-       since = FirstFrom(key, role, *since + 1us)) {
-    if (!progress.looked.contains(*since)) clients.push_back(*since);
+  const Standing last(key, role, Instant::max());
+  for (auto at = standing_.lower_bound({key, role, progress.next});
+       at != standing_.end() && *at <= last && clients.size() < most; ++at) {
+    const Instant since = std::get<Instant>(*at);
+    if (!progress.looked.contains(since)) clients.push_back(since);
   }
   return clients;
 }
 
 std::vector<std::size_t> Lines::ReadyFor(Instant since, std::span<const KeyHash> keys) const {
-  std::vector<std::size_t> indexes;
+  std::vector<std::pair<const Turn*, std::size_t>> turns;
   const Client* const client = Find(since);
   for (std::size_t i = 0; client != nullptr && i < keys.size(); ++i) {
-    if (HasYetToLook(keys[i], client->role, since)) indexes.push_back(i);
+    if (HasYetToLook(keys[i], client->role, since)) turns.emplace_back(&ready_.at(keys[i]).turn, i);
   }
-  std::ranges::sort(indexes, [&](std::size_t left, std::size_t right) {
-    return keys[left] == keys[right] ? left < right
-                                     : ready_.at(keys[left]).turn < ready_.at(keys[right]).turn;
+  std::ranges::sort(turns, [](const auto& left, const auto& right) {
+    return left.first == right.first ? left.second < right.second : *left.first < *right.first;
   });
+  std::vector<std::size_t> indexes;
+  indexes.reserve(turns.size());
+  for (const auto& [turn, index] : turns) indexes.push_back(index);
   return indexes;
 }
 

@@ -16,6 +16,8 @@ constexpr Duration kStandby = 10ms;
 constexpr std::size_t kTakersAtOnce = 16;
 
 constexpr Duration kSweepPause = kPrecedence / 10;
+// A sweep that has taken away this many places lets the host's other work in.
+constexpr std::size_t kPlacesSweptAtOnce = 4096;
 
 // It stands for all of a client's places.
 Lines::Place AnyPlaceOf(Instant since) { return {.since = since}; }
@@ -227,8 +229,15 @@ void Sleepers::SweepSoon() {
 
 void Sleepers::Sweep() {
   std::vector<Instant> lapsed;
+  std::size_t places = 0;
   for (const auto& [since, woken] : awake_) {
-    if (runtime_.Now() - woken >= kPrecedence) lapsed.push_back(since);
+    if (runtime_.Now() - woken < kPrecedence) continue;
+    if (places >= kPlacesSweptAtOnce) {
+      sweep_.Set(Duration::zero(), [this] { Sweep(); });
+      break;
+    }
+    lapsed.push_back(since);
+    places += lines_.Find(since)->keys.size();
   }
   for (const Instant since : lapsed) OnVisit({since});
   for (const auto& [key, since] : std::map(expected_pushes_)) {

@@ -199,6 +199,10 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
   co_return {};
 }
 
+void ChargeForPlaces(const Call& call, std::size_t places) {
+  if (places > 1) call.meter.Spend((places - 1) * kOperationCost);
+}
+
 Task<Result<>> AwaitChange(Call& call) {
   NEAP_CO_LET(Blocked seen, Decode<Blocked>(Bytes(nullptr, call.args[1])));
   engine::Vigil& vigil = seen.vigil;
@@ -208,6 +212,7 @@ Task<Result<>> AwaitChange(Call& call) {
   if (vigil.family >= call.transaction.all_families() || seen.digests.size() != vigil.keys.size()) {
     co_return Fail(ErrorKind::kDamaged, "a forwarded batch is malformed");
   }
+  ChargeForPlaces(call, vigil.keys.size());
   if (vigil.most == 0s) {
     call.transaction.EndWait(vigil.since);
     co_return {};

@@ -18,6 +18,10 @@ struct Session;
 // Ends a command that found nothing in these keys. Where it can't wait, its reply stands.
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = true);
 
+// Charges for finding, ordering and leaving a client's places, so that wide waits take turns with
+// other tenants. One place is part of any command's cost.
+void ChargeForPlaces(const Call& call, std::size_t places);
+
 // The step that waits on the primary. A vigil of no length gives its place back.
 Task<Result<>> AwaitChange(Call& call);
 

@@ -5,6 +5,8 @@
 
 #include "base/random.h"
 
+#include "redis/blocking.h"
+
 namespace neap::redis {
 namespace {
 
@@ -14,7 +16,10 @@ constexpr std::size_t kItemCost = 32;
 
 std::vector<std::size_t> ServingOrder(const Call& call, Args keys) {
   std::vector<std::size_t> order;
-  if (call.resumed) order = call.transaction.ReadyKeys(call.family, keys, *call.resumed);
+  if (call.resumed) {
+    ChargeForPlaces(call, keys.size());
+    order = call.transaction.ReadyKeys(call.family, keys, *call.resumed);
+  }
   std::vector<bool> ready(keys.size());
   for (const std::size_t index : order) ready[index] = true;
   for (std::size_t index = 0; index < keys.size(); ++index) {
