@@ -30,7 +30,7 @@ so a longer limit would let one command stall them for as long.
 
 So the limit stays, and the error now says that it is one. A command of any kind gets `ERR`, and not `TRYAGAIN`, in two cases:
 
-- it ran out of time, and had worked for at least half of that, by its own meter. One that mostly waited is still told to try again;
+- it ran out of time, and had worked for at least five eighths of that, by its own meter. One that waited, or was run again for a conflict, is still told to try again. A first rule took half, and counted every try, so it refused for good a block that succeeded when sent again (22.92);
 - it needs more memory than its tenant would have on an idle host. It no longer waits 3 s to learn that.
 
 The unreleased work had another cure, for set algebra alone: a refusal after 3.5 s by the clock, if the operands had 200,000 members. That left out `XREADGROUP` and the like, and counted waits as work. Its refusal for memory also failed the rest of a pipeline.

@@ -9,6 +9,8 @@
 **Fix.** A mistake is what the command line alone shows. A command's options say so in `Check`, which runs before anything is done. What depends on the cluster, such as a name that is taken, is still a failure.
 Exiting 2 for every `kInvalid` was passed over: hosts use that kind for taken names too.
 
+A test of this fix found the same in `up`, `init`, `serve`, and two more places (22.93).
+
 **Why it was missed.** The tests' `refusal` accepts any exit code but 0.
 
 **Tests.** `test_command_line.py`, which reads the list of commands from the manual.

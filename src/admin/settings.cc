@@ -197,6 +197,8 @@ Result<> CheckChange(const DatabaseChange& change) {
     return Fail(ErrorKind::kInvalid, "--family needs --default-ttl or --max-ttl");
   if (std::max(change.default_ttl, change.max_ttl) > kLongestTtl)
     return Fail(ErrorKind::kInvalid, "a TTL may be at most {}", FormatDuration(kLongestTtl));
+  if (change.max_ttl > 0s && change.default_ttl > change.max_ttl)
+    return Fail(ErrorKind::kInvalid, "a family's default TTL may not be over its longest");
   return {};
 }
 

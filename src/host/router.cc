@@ -60,11 +60,14 @@ bool LackedPrimary(const Error& error, Duration waited) {
          error.message != replication::kTooLong;
 }
 
+// Over half, so that two requests which have shared the loop are both told to try again.
+constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
+
 // What has failed by its own size alone would do so again, so its client is not told to try again.
 Error FinalIfHopeless(Error error, const tenancy::Tab& tab) {
   if (error.kind != ErrorKind::kUnavailable) return error;
   if (tab.outgrown()) return {ErrorKind::kInvalid, std::move(error.message)};
-  if (error.message != replication::kTooLong || tab.worked() < kRequestLimit / 2) return error;
+  if (error.message != replication::kTooLong || tab.worked() < kHopelessWork) return error;
   return {ErrorKind::kInvalid,
           fmt::format("it is too much work to do in {} s; ask for less at once",
                       ToSeconds(kRequestLimit))};

@@ -37,6 +37,7 @@ bool Tab::Take(std::size_t bytes) {
 
 Task<Result<>> Tab::AwaitMemory() {
   Rare<"tenancy: a transaction starved, and is run again">();
+  awaited_memory_ = true;
   claim_.Resize(0);
   // It had not finished growing. Doubling keeps the tries few, and their work in proportion.
   const std::size_t wanted = std::exchange(wanted_bytes_, 0);
@@ -60,6 +61,7 @@ Claim Tab::Keep(std::size_t bytes) {
 
 void Tab::Begin() {
   used_bytes_ = 0;
+  if (!std::exchange(awaited_memory_, false)) spoiled_ += spent();
   spent_before_ = pace_.spent();
   pace_.StartClock();
 }

@@ -35,8 +35,8 @@ class Tab final : public Meter {
   [[nodiscard]] Account& account() const { return *share_->account; }
   // What all its tries were estimated to cost. Unlike spent(), a busy machine does not raise it.
   [[nodiscard]] std::size_t estimate() const { return estimate_; }
-  // How long all its tries have worked, without their waits.
-  [[nodiscard]] std::chrono::nanoseconds worked() const { return pace_.spent() * 1ns; }
+  // How long it has worked, without its waits, or the tries that others' writes spoiled.
+  [[nodiscard]] std::chrono::nanoseconds worked() const { return (pace_.spent() - spoiled_) * 1ns; }
   // Whether it has needed more memory than its tenant can ever have on this host.
   [[nodiscard]] bool outgrown() const { return outgrown_; }
   // Its claim, cut down to the bytes of a reply that has yet to be sent.
@@ -53,6 +53,8 @@ class Tab final : public Meter {
 
   Pace pace_;
   std::size_t spent_before_ = 0;
+  std::size_t spoiled_ = 0;
+  bool awaited_memory_ = false;  // Since it last began.
   std::size_t estimate_ = 0;
   bool rested_ = false;
   std::optional<Window::Place> logged_;

@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -49,3 +50,25 @@ def test_overwrites_take_at_most_twice_the_live_data_on_disk(start_cluster):
         with contextlib.suppress(FileNotFoundError):
             taken = sum(file.stat().st_size for file in folder.iterdir())
             assert taken <= 2 * len(keys) * len(value)
+
+
+@pytest.mark.xfail(reason="bug 22.21: the traces of short-lived collections count toward a quota",
+                   strict=False)
+def test_hashes_that_have_expired_do_not_fill_a_quota(cluster):
+    client = cluster.create("acme", "--max-bytes", "128KiB")
+    for first in range(0, 40_000, 100):
+        block = client.pipeline()
+        for key in range(first, first + 100):
+            block.hincrby(key, "n").pexpire(key, 100)
+        block.execute()
+        time.sleep(0.05)
+
+
+@pytest.mark.xfail(reason="bug 22.5: a lookup counts for ten keys", strict=True,
+                   raises=AssertionError)
+def test_an_mget_of_under_300_small_values_counts_as_one_operation(cluster):
+    client = cluster.create("acme", "--max-ops", 20)
+    began = time.monotonic()
+    for _ in range(20):
+        client.mget(range(250))
+    assert time.monotonic() - began < 3

@@ -112,6 +112,18 @@ TEST_F(LargeValues, UseUpATurn) {
   EXPECT_TRUE(shares_.Of("quiet")->line.Admit());
 }
 
+TEST_F(LargeValues, CountTheTriesThatTheyStarvedAsTheirOwnWorkButNotThoseThatOthersSpoiled) {
+  constexpr std::size_t kSecondsWorth = 1'000'000'000;
+  tab_.Begin();
+  tab_.Spend(kSecondsWorth);
+  ASSERT_TRUE(world_.Run(tab_.AwaitMemory()));
+  for (int tries = 0; tries < 2; ++tries) {
+    tab_.Begin();
+    tab_.Spend(kSecondsWorth);
+    EXPECT_EQ(tab_.worked(), 2s);
+  }
+}
+
 TEST_F(LargeValues, AreCopiedOverManyTurns) {
   const std::string value(16 * kMiB, 'v');
   const Breather breathe = tab_.breather();

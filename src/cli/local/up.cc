@@ -17,6 +17,8 @@ struct UpOptions {
   std::string dir;
   LocalClusterOptions cluster;
   bool detach = false;
+
+  [[nodiscard]] Result<> Check() const { return admin::CheckChange(cluster.defaults); }
 };
 
 struct DownOptions {

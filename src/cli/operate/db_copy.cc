@@ -21,7 +21,10 @@ struct CloneOptions : OperatingOptions {
   std::string source;
   std::string copy;
 
-  [[nodiscard]] Result<> Check() const { return catalog::CheckName("database", copy); }
+  [[nodiscard]] Result<> Check() const {
+    if (copy == source) return Fail(ErrorKind::kInvalid, "the copy needs a name of its own");
+    return catalog::CheckName("database", copy);
+  }
 };
 
 // A copy from an earlier run is an error, or a script would take it for one of the present.

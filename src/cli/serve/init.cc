@@ -27,6 +27,8 @@ struct InitOptions {
   std::optional<std::uint64_t> cache_bytes;
   bool no_tls = false;
   bool no_client_tls = false;
+
+  [[nodiscard]] Result<> Check() const;
 };
 
 std::string MachineIn(const std::string& entry) { return entry.substr(0, entry.find('@')); }
@@ -51,6 +53,17 @@ Result<> AddMachines(ClusterFile& cluster, const std::string& role,
   return AddNodes(cluster, role, machines, port);
 }
 
+Result<> AddMachines(ClusterFile& cluster, const InitOptions& options) {
+  NEAP_TRY(AddMachines(cluster, kHost, options.hosts, options.port));
+  NEAP_TRY(AddMachines(cluster, kWorker, options.workers, options.port));
+  return AddMachines(cluster, kEtcd, options.etcd, options.port);
+}
+
+Result<> InitOptions::Check() const {
+  ClusterFile unused;
+  return AddMachines(unused, *this);
+}
+
 Result<ClusterFile> Plan(const InitOptions& options) {
   ClusterFile cluster;
   if (const Site site(options.dir); fs::exists(site.cluster_file())) {
@@ -63,9 +76,7 @@ Result<ClusterFile> Plan(const InitOptions& options) {
   if (options.no_tls) cluster.access.tls = false;
   if (options.no_client_tls) cluster.access.client_tls = false;
   cluster.access.credentials = kCredentialsFolder;
-  NEAP_TRY(AddMachines(cluster, kHost, options.hosts, options.port));
-  NEAP_TRY(AddMachines(cluster, kWorker, options.workers, options.port));
-  NEAP_TRY(AddMachines(cluster, kEtcd, options.etcd, options.port));
+  NEAP_TRY(AddMachines(cluster, options));
   return cluster;
 }
 

@@ -28,6 +28,10 @@ struct ServeOptions {
   CLI::App* command = nullptr;
   std::optional<std::string> file;
   NodeConfig config;
+
+  [[nodiscard]] Result<> Check() const {
+    return file ? Result<>() : CompleteNodeFlags(*command, {});
+  }
 };
 
 // One JSON object to a line.
