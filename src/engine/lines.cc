@@ -82,12 +82,17 @@ void Lines::BeginEntry(std::optional<Instant> served, Uptime now) {
 }
 
 bool Lines::WouldMakeReady(const Write& write, KeyHash key) const {
+  if (Concerns(write, Role::kTaker) && clients_.contains(kAbsentees)) return true;
   return std::ranges::any_of(kRoles, [&](Role role) {
     return Concerns(write, role) && FirstFrom(key, role, Instant::min());
   });
 }
 
 void Lines::OnWrite(const Write& write, KeyHash key) {
+  if (Concerns(write, Role::kTaker) && clients_.contains(kAbsentees) &&
+      standing_.emplace(key, Role::kTaker, kAbsentees).second) {
+    clients_.at(kAbsentees).keys.push_back(key);
+  }
   if (!IsReady(key)) {
     if (!WouldMakeReady(write, key)) return;
     ready_[key].turn = next_turn_;
@@ -133,6 +138,7 @@ const Lines::Client* Lines::Find(Instant since) const {
 }
 
 bool Lines::Awaited(KeyHash key) const {
+  if (clients_.contains(kAbsentees)) return true;
   const auto first = standing_.lower_bound({key, kRoles.front(), Instant::min()});
   return (first != standing_.end() && std::get<KeyHash>(*first) == key) || IsDestination(key);
 }

@@ -50,6 +50,10 @@ class Lines {
     auto operator<=>(const Place&) const = default;
   };
 
+  // A taker that stands for the last primary's clients, which have yet to come back. Their keys are
+  // not known, so it joins with none, and is then last in line wherever a collection is put.
+  static constexpr Instant kAbsentees = Instant::max() - 1us;
+
   // It has just looked at all of its keys.
   void Join(Instant since, const Client& client);
   void Leave(Instant since);

@@ -59,6 +59,26 @@ struct Sleepers::Sleeper {
   io::Timer timer;
 };
 
+void Sleepers::JoinAbsentees() {
+  if (lines_.Find(Lines::kAbsentees) == nullptr) lines_.Join(Lines::kAbsentees, {});
+}
+
+void Sleepers::ExpectAbsentees() {
+  JoinAbsentees();
+  ExpectBack(Lines::kAbsentees);
+}
+
+void Sleepers::Inherit(std::string_view writes) {
+  JoinAbsentees();
+  lines_.BeginEntry(std::nullopt, Uptime::min());
+  while (!writes.empty()) {
+    const Write write = TakeWrite(writes);
+    const KeyHash key = HashOf(write.family, write.entry.key);
+    lines_.OnWrite(write, key);
+    lines_.EndWrites(key);
+  }
+}
+
 Task<> Sleepers::Await(const Vigil& vigil) {
   const Instant since = vigil.since;
   const Lines::Client* const client = lines_.Find(since);

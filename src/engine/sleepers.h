@@ -49,6 +49,10 @@ class Sleepers {
     if (last_wait_ > now + 1s) last_wait_ = {};  // The clock has been set back.
     return last_wait_ = std::max(now, last_wait_ + 1us);
   }
+  // For a new primary. It keeps a turn for the last one's clients, which lapses like any other.
+  void ExpectAbsentees();
+  // Before that: some of the last one's final writes, which they may not have been served.
+  void Inherit(std::string_view writes);
   // For a blocked client. It returns at once unless that has a place, and has seen every put.
   Task<> Await(const Vigil& vigil);
   // For one that takes no turn.
@@ -78,6 +82,7 @@ class Sleepers {
   struct Sleeper;
   using Places = std::multimap<Lines::Place, Sleeper*>;
 
+  void JoinAbsentees();
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
   void Review(KeyHash key, std::size_t takers);
