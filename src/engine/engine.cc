@@ -154,6 +154,9 @@ Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest
 Engine::~Engine() = default;
 
 void Engine::Replay(LogIndex index, Instant time, Bytes writes) {
+  if (parts_->context.journal.logged_time() - time < kPrecedence) {
+    parts_->sleepers.Inherit(writes.view());
+  }
   parts_->memtables.active()->Add(index, time, std::move(writes));
   parts_->flusher.OnMemory();
 }
@@ -172,6 +175,9 @@ void Engine::Start() {
   parts_->agenda.Start();
   parts_->drainer.Wake();
   parts_->dead_space.Start();
+  if (context.journal.last().epoch > 1 || parts_->sleepers.has_waiters()) {
+    parts_->sleepers.ExpectAbsentees();
+  }
 }
 
 void Engine::OnEdit(const Edit& edit) {
