@@ -153,6 +153,8 @@ Engine::Engine(Shared& shared, DbId db, const Settings& settings, const Manifest
 
 Engine::~Engine() = default;
 
+void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(writes); }
+
 std::shared_ptr<Memtable> Engine::NewMemtable() const { return parts_->memtables.NewMemtable(); }
 
 void Engine::Adopt(Memtable&& replayed) {
@@ -175,6 +177,9 @@ void Engine::Start() {
   parts_->agenda.Start();
   parts_->drainer.Wake();
   parts_->dead_space.Start();
+  if (context.journal.last().epoch > 1 || parts_->sleepers.has_waiters()) {
+    parts_->sleepers.ExpectAbsentees();
+  }
 }
 
 void Engine::OnEdit(const Edit& edit) {

@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "engine/memtable.h"
+#include "engine/sleepers.h"
 #include "engine/writes.h"
 #include "replication/parts.h"
 
@@ -23,11 +24,15 @@ struct Replayed {
   std::vector<LogIndex> malformed;  // The last part of each transaction that was left out.
 };
 
+LogIndex LastFlushed(const History& history) {
+  return std::max(history.base(), history.manifest().flushed_index);
+}
+
 Replayed Fill(std::shared_ptr<engine::Memtable> memtable, const History& history,
               std::size_t families) {
   Replayed replayed{.memtable = std::move(memtable)};
   Joiner joiner;
-  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
+  const LogIndex flushed = LastFlushed(history);
   const LogIndex last = history.last().index;
   for (LogIndex index = flushed + 1; index <= last; ++index) {
     const Entry& entry = history.at(index);
@@ -41,6 +46,19 @@ Replayed Fill(std::shared_ptr<engine::Memtable> memtable, const History& history
     }
   }
   return replayed;
+}
+
+// The last primary's blocked clients may not have been served its final writes.
+void InheritTurns(const History& history, engine::Engine& engine) {
+  const LogIndex flushed = LastFlushed(history);
+  const LogIndex last = history.last().index;
+  LogIndex before = last;
+  while (before > flushed && history.at(last).time - history.at(before).time < engine::kPrecedence)
+    --before;
+  for (LogIndex index = before + 1; index <= last; ++index) {
+    const Entry& entry = history.at(index);
+    if (entry.part == Part::kWhole && entry.has_writes()) engine.InheritTurns(entry.body.view());
+  }
 }
 
 }  // namespace
@@ -68,6 +86,7 @@ Task<bool> Replay(Context& context, const Store& store, engine::Engine& engine) 
                   store.record().name, index);
   }
   engine.Adopt(std::move(*replayed.memtable));
+  InheritTurns(store.history(), engine);
   co_return replayed.had_parts;
 }
 
