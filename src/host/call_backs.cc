@@ -31,6 +31,7 @@ struct CallBacks::Call {
   Instant earliest{};    // It was surely made no sooner.
   bool excused = false;  // By the clocks, no write had been given up by then.
   bool over = false;
+  std::vector<std::uint64_t> withdrawn;
   Signal changed;
 };
 
@@ -77,9 +78,12 @@ class CallBacks::Forwarder {
       Scope excusing;
       const std::weak_ptr<Call>& oldest = made_.front();
       excusing.Spawn(Excuse(*call, oldest.lock()->made, oldest.lock()->earliest));
-      Task<Result<rpc::Done>> answer =
+      Task<Result<StillWaiting::Reply>> answer =
           channel_.lock()->Call(StillWaiting{std::exchange(arrived_, {})}, patience_);
-      if (!co_await std::move(answer)) {
+      Result<StillWaiting::Reply> reply = co_await std::move(answer);
+      if (reply) {
+        call->withdrawn = std::move(reply->withdrawn);
+      } else {
         Rare<"host: a forwarder did not answer a call back">();
         failed_ = true;
       }
@@ -119,7 +123,7 @@ class CallBacks::Forwarder {
 
 CallBacks::Unlogged::Unlogged(CallBacks& all, replication::Commons& commons, DbId db,
                               rpc::Channel& channel, Duration patience, WriteTag tag)
-    : all_(all), db_(db), forwarder_(all.forwarders_[&channel].lock()) {
+    : all_(all), db_(db), request_(tag.request), forwarder_(all.forwarders_[&channel].lock()) {
   if (!forwarder_ || forwarder_->failed()) {
     forwarder_ = std::make_shared<Forwarder>(all, commons, channel);
     all.forwarders_[&channel] = forwarder_;
@@ -139,7 +143,9 @@ CallBacks::Unlogged::~Unlogged() {
   if (counts.empty()) all_.unlogged_.erase(db_);
 }
 
-bool CallBacks::Unlogged::refused() const { return forwarder_->failed(); }
+bool CallBacks::Unlogged::refused() const {
+  return forwarder_->failed() || std::ranges::count(call_->withdrawn, request_) > 0;
+}
 
 Task<> CallBacks::AwaitCalls(DbId db, const Unlogged* own, bool by_clocks) {
   std::vector<std::pair<std::shared_ptr<Forwarder>, std::shared_ptr<Call>>> calls;

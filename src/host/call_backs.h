@@ -37,7 +37,11 @@ struct WriteTag {
 struct StillWaiting {
   static constexpr rpc::Type kType = 71;
   static constexpr std::size_t kFieldsInV4 = 0;
-  using Reply = rpc::Done;
+  struct Reply {
+    static constexpr std::size_t kFieldsInV4 = 0;
+
+    std::vector<std::uint64_t> withdrawn;  // Of those that arrived. They must not be logged.
+  };
 
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
 };
@@ -66,6 +70,7 @@ class CallBacks {
 
     CallBacks& all_;
     DbId db_;
+    std::uint64_t request_;
     std::shared_ptr<Forwarder> forwarder_;
     std::shared_ptr<Call> call_;  // The first since it came.
   };

@@ -1,6 +1,7 @@
 #include "host/outcomes.h"
 
 #include "io/patience.h"
+#include "redis/limits.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -36,22 +37,37 @@ void KeepingFence::OnLogging(Instant right_until) {
   store.results().Expect(std::move(result));
 }
 
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder)
-    : finder_(finder), tag_{NumberRequest(finder.replicas_.context().runtime)} {
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime started)
+    : finder_(finder),
+      caller_(caller),
+      started_(started),
+      left_(finder.replicas_.context().runtime.Now()),
+      tag_{NumberRequest(finder.replicas_.context().runtime)} {
   if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
+}
+
+// Heartbeats and newer writes pass a large one, so nothing else bounds how late it may come.
+void OutcomeFinder::Sent::OnArrived(WriteTag tag) {
+  const Uptime now = finder_.replicas_.context().runtime.Now();
+  tag_ = tag;
+  stand_by_until_ = now + replication::AtMost(kStandBy);
+  if (caller_ == nullptr || now - started_ < redis::kHeldUp) return;
+  caller_->OnHeldUp();
+  withdrawn_ =
+      !caller_->CheckPresent() || (caller_->backlogged() && now - left_ >= replication::kLease);
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
-      [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<rpc::Done>> {
+      [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<StillWaiting::Reply>> {
+        StillWaiting::Reply reply;
         for (const WriteTag& tag : call.arrived) {
           const auto sent = sent_.find(tag.request);
-          if (sent == sent_.end()) continue;
-          sent->second->tag_ = tag;
-          sent->second->stand_by_until_ =
-              replicas_.context().runtime.Now() + replication::AtMost(kStandBy);
+          if (sent != sent_.end()) sent->second->OnArrived(tag);
+          if (sent == sent_.end() || sent->second->withdrawn())
+            reply.withdrawn.push_back(tag.request);
         }
-        co_return rpc::Done{};
+        co_return reply;
       });
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });

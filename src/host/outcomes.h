@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "host/call_backs.h"
+#include "redis/backend.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -58,7 +59,8 @@ class OutcomeFinder {
   // A write that this host forwards, for as long as it waits for the outcome.
   class Sent {
    public:
-    explicit Sent(OutcomeFinder& finder);
+    // `caller`, which may be null, has waited for it since `started`.
+    Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime started);
     Sent(const Sent&) = delete;
     Sent& operator=(const Sent&) = delete;
     ~Sent() { finder_.sent_.erase(tag_.request); }
@@ -66,13 +68,21 @@ class OutcomeFinder {
     [[nodiscard]] const WriteTag& tag() const { return tag_; }
     // Until then its outcome must not be called unknown, unless a primary says so.
     [[nodiscard]] Uptime stand_by_until() const { return stand_by_until_; }
+    // The primary was told not to log it, since its client may have given up.
+    [[nodiscard]] bool withdrawn() const { return withdrawn_; }
 
    private:
     friend class OutcomeFinder;
 
+    void OnArrived(WriteTag tag);
+
     OutcomeFinder& finder_;
+    redis::Caller* caller_;
+    Uptime started_;
+    Uptime left_;
     WriteTag tag_;
     Uptime stand_by_until_{};
+    bool withdrawn_ = false;
   };
 
   OutcomeFinder(replication::Replicas& replicas, CallBacks& call_backs)

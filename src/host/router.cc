@@ -75,6 +75,10 @@ Failure DiedWithScript(const NodeName& host) {
   return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
 }
 
+Failure Stalled(const NodeName& host) {
+  return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
+}
+
 Task<Result<>> TooLate() {
   Rare<"host: a batch that waited for its primary goes back to its client's host">();
   co_return Fail(ErrorKind::kUnavailable, "its primary was not ready");
@@ -509,7 +513,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   if (batch.writes) link->Renew(sent);
   std::optional<OutcomeFinder::Sent> write;
-  const std::uint64_t request = batch.writes ? write.emplace(outcomes_).tag().request : 0;
+  const std::uint64_t request =
+      batch.writes ? write.emplace(outcomes_, caller, started).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
       channel->Call(Forward{tenant.id(), batch, link->answered(), window, request}, kForwardLimit);
@@ -556,10 +561,10 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
     Rare<"host: a forwarded write outlasted its link">();
     caller->OnHeldUp();
     // Only an answer would show whether such a client has gone.
-    if (reply->redirect && caller->backlogged())
-      co_return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
+    if (reply->redirect && caller->backlogged()) co_return Stalled(host);
   }
   if (!reply) co_return Failure(std::move(reply.error()));
+  if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};

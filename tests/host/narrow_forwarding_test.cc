@@ -71,6 +71,37 @@ TEST_F(NarrowForwarding, TheLargestValueIsStored) {
   EXPECT_TRUE(cluster_.Do(0, {"GET", "k"}) == value);
 }
 
+TEST_F(NarrowForwarding, AWriteWhoseClientHasClosedUndoesNoNewerOne) {
+  const std::string value = Noise(12 * kMiB);
+  Narrow();
+  for (const std::size_t next_host : {0, 1, 2}) {
+    Tenant patient(cluster_, laptop_, 1);
+    {
+      Tenant hasty(cluster_, laptop_, 1);
+      hasty.Send({"SET", "k", value});
+      world_.RunFor(600ms);
+    }
+    patient.Send({"SET", "other", value.substr(0, kMiB)});
+    ASSERT_EQ(cluster_.Do(next_host, {"SET", "k", "newer"}), "OK");
+    EXPECT_EQ(patient.Receive(), "OK");
+    world_.RunFor(6s);
+    EXPECT_EQ(cluster_.Do(0, {"STRLEN", "k"}), "5") << next_host;
+  }
+}
+
+TEST_F(NarrowForwarding, NorDoesOneWhoseClientsEndIsBehindMuchInput) {
+  const std::string value = Noise(15 * kMiB);
+  cluster_.machine(1).network().conditions().narrow_bytes_per_s = 7.5e6;
+  {
+    Tenant hasty(cluster_, laptop_, 1);
+    for (int i = 0; i < 3; ++i) hasty.Send({"SET", "k", value});
+    world_.RunFor(1200ms);
+  }
+  ASSERT_EQ(cluster_.Do(1, {"SET", "k", "newer"}), "OK");
+  world_.RunFor(15s);
+  EXPECT_EQ(cluster_.Do(0, {"STRLEN", "k"}), "5");
+}
+
 // It takes longer than a forwarder waits for a reply to begin.
 TEST_F(NarrowForwarding, ALongReplyArrivesAndHoldsUpNoNeighbour) {
   const std::string value = Noise(16 * kMiB);
