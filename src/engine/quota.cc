@@ -36,9 +36,12 @@ bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Ent
   return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
 }
 
+bool MayPopItsOwn(const QueueWork& work) { return work.popped_bytes > 0 && work.added != 0; }
+
 struct Weight {
   bool removal = false;
   std::uint64_t more_bytes = 0;  // Than it replaces.
+  std::uint64_t fewer_bytes = 0;
 };
 
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
@@ -66,7 +69,7 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
       long_page_bytes += entry.value.size();
     }
   }
-  if (!puts) co_return Weight{.removal = true};
+  if (!puts && !MayPopItsOwn(*attempt.queue_work())) co_return Weight{.removal = true};
 
   std::uint64_t before_bytes = 0;
   std::uint64_t after_bytes = 0;
@@ -82,8 +85,11 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && !new_key && fewer_members > 0);
   if (fewer_members <= 0) restated_bytes += long_page_bytes;
-  if (restated_bytes <= before_bytes / 2 && less) co_return Weight{.removal = true};
-  co_return Weight{.more_bytes = after_bytes - std::min(after_bytes, before_bytes)};
+  const bool removal = !puts || (restated_bytes <= before_bytes / 2 && less);
+  const std::uint64_t kept_bytes = std::min(after_bytes, before_bytes);
+  co_return Weight{.removal = removal,
+                   .more_bytes = removal ? 0 : after_bytes - kept_bytes,
+                   .fewer_bytes = before_bytes - kept_bytes};
 }
 
 }  // namespace
@@ -111,7 +117,16 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
     const Failure refusal = Refusal();
     NEAP_CO_LET(const Weight weight, co_await Weigh(attempt, writes.view(), grows));
     QueueWork& work = *attempt.queue_work();
-    const bool filed = !work.pipelined && work.files_job() && weight.more_bytes <= fileable_bytes_;
+    if (MayPopItsOwn(work)) {
+      // Not zero, since its client may hold a job all the same.
+      work.popped_bytes = std::clamp<std::size_t>(weight.fewer_bytes, 1, work.popped_bytes);
+    }
+    // Even if all that it held were jobs, and none were reclaimed. More takes jobs that go round.
+    const bool all_filed =
+        least_held_bytes_ &&
+        tree_.size_bytes() > ((1 + kFiledPerPoppedByte) * *least_held_bytes_) + AllowanceBytes();
+    const bool filed =
+        !work.pipelined && work.files_job() && !all_filed && weight.more_bytes <= fileable_bytes_;
     work.filed_bytes = filed ? weight.more_bytes : 0;
     // A pop is never refused, so to refuse its job a place would lose that.
     bool taken = weight.removal || (work.filed_bytes > 0 && !context_.journal.ShortOfSpace());

@@ -271,6 +271,43 @@ TEST_P(WorkersAtTheQuota, MakeNoRoomByTheNameOfAList) {
               testing::HasSubstr("its limit"));
 }
 
+TEST_P(WorkersAtTheQuota, MakeNoRoomByPoppingWhatTheyPush) {
+  const std::string job(20'000, 'j');
+  for (const std::string list : {"pushed", "rq:worker:pushed"}) {
+    ASSERT_THAT(DoBlock({{"RPUSH", list, job},
+                         {"RENAME", list, "popped"},
+                         {"LPOP", "popped"},
+                         {"LPOP", "list", "5"}}),
+                testing::HasSubstr(job));
+    EXPECT_THAT(DoBlock({{"ZADD", "index", "1", list}, {"HSET", "unacked", list, job}}),
+                testing::HasSubstr("its limit"));
+  }
+}
+
+// Each round trades a filed job for list elements, whose pop makes room for nearly two.
+TEST_P(WorkersAtTheQuota, MakeNoRoomWithoutEndByJobsThatGoRound) {
+  std::string reply;
+  const auto file = [&](const std::string& tag, std::size_t size) {
+    std::string job(size, '\0');
+    for (char& byte : job) byte = static_cast<char>(cluster_.world().random().Next());
+    reply = DoBlock({{"ZADD", "index", "1", tag}, {"HSET", tag, tag, job}});
+    return reply.starts_with("[");
+  };
+  Command push{"RPUSH", "jobs"};
+  push.resize(502, std::string(100, 'j'));
+  SetQuota(0);
+  ASSERT_TRUE(file("traded", 60'000));
+  SetQuota(1);
+  int round = 0;
+  for (; round < 100; ++round, cluster_.world().RunFor(1s)) {
+    DoBlock({{"HDEL", "traded", "traded"}, {"ZREM", "index", "traded"}, push});
+    Do({"LPOP", "jobs", "500"});
+    if (!file("traded", 60'000) || !file(std::to_string(round), 40'000)) break;
+  }
+  EXPECT_GT(round, 0);
+  EXPECT_THAT(reply, testing::HasSubstr("its limit")) << round;
+}
+
 TEST_P(WorkersAtTheQuota, MakeNoKeysWithoutEndBesideRemovals) {
   constexpr int kRounds = kMembers;
   const auto members = [](const char* verb, int round) {
