@@ -173,6 +173,10 @@ Task<> Gait::TryDisk(const replication::Context& folder) {
       co_await io::Sleep(runtime, Beyond(kTryDiskGap, runtime.Now() - began));
     }
   }
+  // In case that removal failed.
+  while (!folder.failure && !co_await files::RemoveIfThere(disk, path)) {
+    co_await io::Sleep(runtime, kTryDiskGap);
+  }
   std::ignore = co_await disk.SyncFolder("files");
   co_await io::Sleep(runtime, kTryDiskGap);
 }

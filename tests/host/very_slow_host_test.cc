@@ -185,6 +185,20 @@ TEST_P(VerySlowHost, WhoseDiskHasFewWritesToShowIt) {
   ExpectWritesGoOnWithoutIt(0s, "disk");
 }
 
+TEST_P(VerySlowHost, LeavesNoProbeBehindThoughItsRemovalFails) {
+  WriteLightly(8s);
+  sim::Disk& disk = cluster.machine(host).disk();
+  disk.conditions().sync_latency = {500ms, 500ms};
+  disk.conditions().name_error_chance = 1;
+  disk.conditions().failing_paths = "files/probe-";
+  const auto has_probe = Contains(HasSubstr("probe-"));
+  ASSERT_TRUE(world.RunUntil([&] { return testing::Value(disk.Paths(), has_probe); }));
+  world.RunFor(3s);
+  disk.conditions() = {};
+  world.RunFor(20s);
+  EXPECT_THAT(disk.Paths(), Not(has_probe));
+}
+
 TEST_P(VerySlowHost, ThatHearsNothingOrIsNotHeard) {
   WriteLightly();
   for (int spell = 0; spell < 8; ++spell) {
