@@ -375,22 +375,31 @@ Task<> Membership::DoWithoutCatalog(Error why) {
 Task<bool> Membership::Sounded(NodeName heir) {
   io::Runtime& runtime = context_.runtime;
   const Duration rebuff = std::clamp(2 * rebuffs_[heir].length, kFirstProbation, kLongestProbation);
+  const auto fail_once_passed_over = [](Membership& self,
+                                        NodeName asked) -> Task<Result<rpc::Done>> {
+    do co_await self.changed_.Wait();
+    while (self.Heir().value_or(asked) == asked);
+    co_return Fail(ErrorKind::kUnavailable, "{} has not said that it could lead", asked);
+  };
   // Its dial begins with the first question, and from a distant host may take a while.
   for (const Uptime until = runtime.Now() + kSilence;; co_await io::Sleep(runtime, kTick)) {
     // At first another heir may be quicker. Then the catalog may be slow for all of them.
     const Duration limit = (rebuff > kFirstProbation ? kRequestLimit : kSilence) +
                            (2 * context_.links.To(heir)->Trip(runtime.Now()));
     const Result<rpc::Done> able = co_await WhenEither(
-        context_.links.Call(heir, CouldLead{}, limit), FailOnceUrgent<rpc::Done>());
+        context_.links.Call(heir, CouldLead{}, limit),
+        WhenEither(FailOnceUrgent<rpc::Done>(), fail_once_passed_over(*this, heir)));
     if (able) {
       rebuffs_.erase(heir);
       co_return true;
     }
     if (able.error().kind != ErrorKind::kSystem) {
       obstacle_ = able.error().message;
+      const bool passed_over = Heir().value_or(heir) != heir;
       const bool first = rebuffs_[heir].length == Duration::zero();
       rebuffs_[heir] = {rebuff, runtime.Now() + rebuff};
-      if (!first || Heir() == heir) co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
+      if (!passed_over && (!first || Heir() == heir))
+        co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
       co_return false;
     }
     // It might reach no backup, lose the database within seconds, and be given it again.

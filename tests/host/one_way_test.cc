@@ -236,6 +236,24 @@ TEST_F(CutFromTheCatalog, AnHeirIsPassedOverByAPrimaryThatIsStopping) {
   EXPECT_EQ(cluster.Record().config.primary, "host-2");
 }
 
+TEST_F(CutFromTheCatalog, EvenWhileItIsBeingAskedAgain) {
+  cluster.machine(1).consensus().conditions().latency = {1min, 1min};
+  cluster.Change([](catalog::Database& record) {
+    record.wanted = {"host-1", "host-0", "host-2"};
+    record.pinned = true;
+  });
+  for (Duration after = 2s; after < 8s; after += 700ms) {
+    world.RunFor(after);
+    const std::size_t primary = cluster.Record().config.primary == "host-0" ? 0 : 2;
+    cluster.machine(primary).Spawn(cluster.host(primary).HandOver());
+    world.RunFor(1200ms);
+    ASSERT_EQ(cluster.Record().config.primary, cluster.machine(2 - primary).name());
+    cluster.machine(primary).Kill();
+    cluster.Start(primary);
+    world.RunFor(3s);
+  }
+}
+
 TEST_F(CutFromTheCatalog, AndByOneThatCannotReachThePool) {
   Reach(1, false);
   Bar(0, cluster.worker());
