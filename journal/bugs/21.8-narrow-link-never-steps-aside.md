@@ -15,7 +15,7 @@ If the link narrowed before the first write, the host took the queue for its usu
 
 **Not chosen.** The four peers that a host asks already may not include the loaded link. And the receiver alone can't tell whose end is narrow.
 
-**Limits.** Peers are told from format 5. If every host's link is too narrow for a tenant, each of its primaries steps aside in turn.
+**Limits.** Peers are told from format 5. For links that are all too narrow, see [22.70](22.70-equally-narrow-links.md).
 
 **Why the simulation and the audit missed it.** As for [21.7](21.7-lagging-replica-is-enlisted.md).
 

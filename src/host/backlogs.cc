@@ -13,6 +13,14 @@ constexpr double kBytesPerTurn = 256 * kKiB;
 constexpr Duration kRateWindow = 2s;
 constexpr Duration kTellPause = 200ms;
 
+// A trial is of as much as this host's links carry in this time.
+constexpr Duration kTrialLength = 250ms;
+constexpr std::uint64_t kMostTrialBytes = 2 * kMiB;
+constexpr Duration kTrialPause = 5s;
+constexpr int kSlowStartTrips = 8;
+// As long as the stalls and losses that came of a queue are held against a host.
+constexpr Duration kExcusedFor = 15s;
+
 }  // namespace
 
 void Backlogs::Sample(Duration lateness, bool ailing) {
@@ -34,18 +42,26 @@ void Backlogs::Sample(Duration lateness, bool ailing) {
       continue;
     }
     const Queue* quickest = nullptr;
+    NodeName quickest_peer;
     for (const auto& [name, other] : queues_) {
       if (&other == &queue || 2 * other.bytes_per_s < queue.bytes_per_s) continue;
-      if (quickest == nullptr || other.wait.worst() < quickest->wait.worst()) quickest = &other;
+      if (quickest == nullptr || other.wait.worst() < quickest->wait.worst()) {
+        quickest = &other;
+        quickest_peer = name;
+      }
     }
     if (quickest != nullptr && queue.lateness) {
       if (!ailing && 4 * quickest->wait.recent() < drag) queue.blame = drag;
-      if (quickest->lateness) {
+      // An older peer makes no trial.
+      if (quickest->lateness && context_.runtime.format() >= Format::kV5) {
         common_ = std::max(common_, std::min(drag, DragOf(*quickest, lateness)));
+        if (common_ >= kLeastDrag && trying_.empty()) trying_.Spawn(TryPeers(peer, quickest_peer));
       }
     }
     if (queue.telling.empty()) queue.telling.Spawn(Tell(peer, queue));
   }
+  const Uptime now = context_.runtime.Now();
+  if (common_ >= kLeastDrag && now >= peers_wider_until_) excused_until_ = now + kExcusedFor;
 }
 
 void Backlogs::Measure(Queue& queue, const replication::Link& link) const {
@@ -78,14 +94,43 @@ Task<> Backlogs::Tell(NodeName peer, Queue& queue) {
   co_await io::Sleep(context_.runtime, kTellPause);
 }
 
+// Both ways, so that one hiccup excuses nothing.
+Task<> Backlogs::TryPeers(NodeName one, NodeName other) {
+  if (co_await TooNarrow(one, other) && co_await TooNarrow(other, one)) {
+    peers_wider_until_ = {};
+  } else {
+    peers_wider_until_ = context_.runtime.Now() + (2 * kTrialPause);
+    excused_until_ = {};
+  }
+  co_await io::Sleep(context_.runtime, kTrialPause);
+}
+
+Task<bool> Backlogs::TooNarrow(NodeName from, NodeName to) {
+  double bytes = kLeastQueuedBytes;
+  for (const auto& [peer, queue] : queues_) bytes += queue.bytes_per_s * ToSeconds(kTrialLength);
+  const AskDrag ask{.trial_bytes = static_cast<std::uint64_t>(bytes), .trial_with = std::move(to)};
+  const Result<AskDrag::Reply> reply = co_await context_.Call(from, ask, 2 * kWordLasts);
+  co_return reply.has_value() && reply->drag >= kLeastDrag;
+}
+
+Task<Duration> Backlogs::TimeSending(NodeName peer, std::uint64_t bytes) {
+  if (context_.directory.Find(peer) == nullptr) co_return 0us;
+  const AskDrag ask{.padding = Bytes(std::string(std::min(bytes, kMostTrialBytes), '\0'))};
+  const Uptime began = context_.runtime.Now();
+  std::ignore = co_await context_.Call(peer, ask, kWordLasts);
+  const auto link = context_.links.all().find(peer);
+  if (link == context_.links.all().end() || link->second->channel() == nullptr) co_return 0us;
+  co_return Beyond(context_.runtime.Now() - began,
+                   TimeToCarry(static_cast<double>(ask.padding.size())) +
+                       (kSlowStartTrips * link->second->least_trip()));
+}
+
 void Backlogs::OnBlamed(Duration wait) {
   if (wait <= 0us) return;
   blamed_ = std::min(wait, AskDrag::kLimit);
   blamed_until_ = context_.runtime.Now() + replication::kSilence - kTellPause;
 }
 
-Duration Backlogs::drag() const {
-  return std::max(common_, context_.runtime.Now() < blamed_until_ ? blamed_ : 0us);
-}
+Duration Backlogs::blamed() const { return context_.runtime.Now() < blamed_until_ ? blamed_ : 0us; }
 
 }  // namespace neap::host

@@ -4,9 +4,11 @@
 // Only the sender has the queue, so a host can't see for itself that the way to it has narrowed.
 // And an idle link is quick however narrow, so a link is compared only with those that carry about
 // as much. If one of those is quick, the queue is the peer's fault, and the peer is told. What they
-// all have in common is this host's.
+// all have in common is this host's, unless a trial shows that its peers could carry that load no
+// better.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -25,9 +27,15 @@ class Backlogs {
   void Stop() { queues_.clear(); }
   // A peer's writes wait this long in its link to this host.
   void OnBlamed(Duration wait);
+  // How much longer than a sound link it takes to send this much. Nothing if the peer is gone.
+  Task<Duration> TimeSending(NodeName peer, std::uint64_t bytes);
 
   // What this host's end of its links adds to a write.
-  [[nodiscard]] Duration drag() const;
+  [[nodiscard]] Duration drag() const { return std::max(common_, blamed()); }
+  // Only on the way in.
+  [[nodiscard]] Duration blamed() const;
+  // It has lately had a queue that would follow its databases, as far as it knows.
+  [[nodiscard]] bool excused() const { return context_.runtime.Now() < excused_until_; }
 
  private:
   struct Queue {
@@ -43,12 +51,17 @@ class Backlogs {
   void Measure(Queue& queue, const replication::Link& link) const;
   [[nodiscard]] Duration DragOf(const Queue& queue, Duration lateness) const;
   Task<> Tell(NodeName peer, Queue& queue);
+  Task<> TryPeers(NodeName one, NodeName other);
+  Task<bool> TooNarrow(NodeName from, NodeName to);
 
   replication::Context& context_;
   std::map<NodeName, Queue> queues_;
   Duration common_{};
   Duration blamed_{};
   Uptime blamed_until_{};
+  Uptime peers_wider_until_{};
+  Uptime excused_until_{};
+  Scope trying_;
 };
 
 }  // namespace neap::host

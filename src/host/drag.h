@@ -28,6 +28,10 @@ struct AskDrag {
   static constexpr bool kAdvisory = true;
 
   Duration backlog{};  // Of the caller's link, as far as it is the callee's fault. See backlogs.h.
+  // If set, the callee sends that much padding to that host, and its reply's drag is that of this.
+  std::uint64_t trial_bytes = 0;
+  NodeName trial_with;
+  Bytes padding;
 };
 
 // Less is within what a busy machine does by itself, and not worth a copy.

@@ -66,6 +66,10 @@ io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
 
 void Gait::Start(rpc::Handlers& handlers) {
   handlers.On<AskDrag>([this](rpc::Channel& link, AskDrag ask) -> Task<Result<AskDrag::Reply>> {
+    if (ask.trial_bytes > 0) {
+      const Duration drag = co_await backlogs_.TimeSending(ask.trial_with, ask.trial_bytes);
+      co_return AskDrag::Reply{.drag = Beyond(drag, kTurnsWaited * Lateness())};
+    }
     const Uptime until = context_.runtime.Now() + kWantedFor;
     if (ask.busy || ask.strained) wanted_until_ = until;
     if (ask.strained) trial_until_ = until;
@@ -332,7 +336,8 @@ bool Gait::NetworkInDoubt() const {
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
   if (!slow_ && stalled_last_ && now - *stalled_last_ > kStallMemory) stalled_last_.reset();
-  const Drag drag = OwnDrag();
+  Drag drag = OwnDrag();
+  if (backlogs_.excused()) drag.network = backlogs_.blamed();
   total_.Add(now, drag.total(), false);
   const bool dragging = drag.total() >= std::max(kLeastDrag, drag.usual);
   if (dragging) dragged_last_ = now;

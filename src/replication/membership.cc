@@ -18,6 +18,18 @@ namespace {
 // stands still, and only trying shows that a backup should take over.
 constexpr Duration kIdleEviction = 2s;
 
+// With this much on its way, a slow link may be only full.
+constexpr std::size_t kLoadBytes = 16 * kKiB;
+
+bool Loaded(const History& history) {
+  std::size_t bytes = 0;
+  for (LogIndex index = history.last().index; index > history.committed(); --index) {
+    bytes += history.at(index).body.size();
+    if (bytes >= kLoadBytes) return true;
+  }
+  return false;
+}
+
 // Whether it should leave the in-sync set, if that can spare it.
 bool BetterGone(const Follower& follower, Uptime now) {
   if (follower.sound()) return follower.condition().leaving || follower.late_for_long();
@@ -297,12 +309,14 @@ void Membership::PutOnProbation(const NodeName& host) {
   probation = {std::clamp(2 * probation.length, kFirstProbation, kLongestProbation), now};
 }
 
-// If each step of a handover would take a second or more, while requests fail.
+// If each step of a handover would take a second or more, while requests fail. A queue is no cause
+// while its writes commit in time, since a handover empties it.
 void Membership::AskHeirToDepose() {
   const std::optional<NodeName> name = Heir();
   if (!name) return;
   const Follower& heir = *followers_.Find(*name);
-  if (std::max(heir.link().Trip(context_.runtime.Now()), context_.log.stalled_for()) >= kSilence) {
+  const Duration limit = Loaded(store_.history()) ? kRequestLimit : kSilence;
+  if (heir.link().Trip(context_.runtime.Now()) >= limit || context_.log.stalled_for() >= kSilence) {
     heir.channel()->Send(TakeOver{store_.id()});
   }
 }
@@ -312,8 +326,10 @@ Task<> Membership::HandOver() {
   if (!asked) co_return;
   const Result<std::optional<catalog::Start>> start = co_await StartOf(*asked);
   if (!start || !co_await Sounded(*asked)) co_return;
-  // On a slow host the writes in flight may never be done in time.
-  const bool quiet = co_await leader_.Pause() || (context_.condition.slow && followers_.Present());
+  bool quiet = co_await leader_.Pause();
+  // On a slow host the writes in flight may never be done. They get as long as their clients wait.
+  static_assert(2 * kDrainLimit >= kRequestLimit);
+  if (!quiet && context_.condition.slow) quiet = co_await leader_.Pause() || followers_.Present();
   if (const std::optional<NodeName> heir = Heir(); quiet && heir == asked) {
     Rare<"replication: a primary handed over">();
     ++context_.counters.handovers;

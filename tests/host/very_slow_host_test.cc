@@ -28,7 +28,7 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
     const std::vector<std::string> command{"SET", "k", std::string(bytes, 'v')};
     while (true) {
       const Duration sent = world.elapsed();
-      std::string reply = co_await cluster.Send(kVia, command);
+      std::string reply = co_await cluster.Send(via, command);
       if (sent >= watched_from) {
         if (reply != "OK") errors.push_back(std::move(reply));
         slowest = std::max(slowest, world.elapsed() - sent);
@@ -95,6 +95,7 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
   Cluster cluster{4, GetParam()};
   sim::World& world = cluster.world();
   sim::Network::Conditions& network = cluster.machine(host).network().conditions();
+  std::size_t via = kVia;
   Duration watched_from{};
   std::vector<std::string> errors;
   Duration slowest{};
@@ -142,6 +143,17 @@ TEST_P(VerySlowHost, WhoseLinkNarrowedWhileItWasIdle) {
   network.narrow_bytes_per_s = 120 * kKiB;
   WriteHard();
   ExpectWritesGoOnWithoutIt(7s, "network");
+}
+
+TEST_P(VerySlowHost, StaysIfEveryLinkIsAsNarrow) {
+  for (std::size_t each = 0; each < 4; ++each) {
+    cluster.machine(each).network().conditions().narrow_bytes_per_s = (host == 0 ? 120 : 36) * kKiB;
+  }
+  via = 0;
+  WriteHard();
+  const catalog::Config config = cluster.Record().config;
+  SlowestOver(60s);
+  EXPECT_EQ(cluster.Record().config, config);
 }
 
 TEST_P(VerySlowHost, IsNotWaitedForWhileItIsFarBehind) {
