@@ -28,7 +28,7 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
     const std::vector<std::string> command{"SET", "k", std::string(bytes, 'v')};
     while (true) {
       const Duration sent = world.elapsed();
-      std::string reply = co_await cluster.Send(kVia, command);
+      std::string reply = co_await cluster.Send(via, command);
       if (sent >= watched_from) {
         if (reply != "OK") errors.push_back(std::move(reply));
         slowest = std::max(slowest, world.elapsed() - sent);
@@ -95,6 +95,7 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
   Cluster cluster{4, GetParam()};
   sim::World& world = cluster.world();
   sim::Network::Conditions& network = cluster.machine(host).network().conditions();
+  std::size_t via = kVia;
   Duration watched_from{};
   std::vector<std::string> errors;
   Duration slowest{};
@@ -144,6 +145,17 @@ TEST_P(VerySlowHost, WhoseLinkNarrowedWhileItWasIdle) {
   ExpectWritesGoOnWithoutIt(7s, "network");
 }
 
+TEST_P(VerySlowHost, StaysIfEveryLinkIsAsNarrow) {
+  for (std::size_t each = 0; each < 4; ++each) {
+    cluster.machine(each).network().conditions().narrow_bytes_per_s = (host == 0 ? 120 : 36) * kKiB;
+  }
+  via = 0;
+  WriteHard();
+  const catalog::Config config = cluster.Record().config;
+  SlowestOver(60s);
+  EXPECT_EQ(cluster.Record().config, config);
+}
+
 TEST_P(VerySlowHost, IsNotWaitedForWhileItIsFarBehind) {
   WriteHard();
   cluster.machine(host).runtime().Pause();
@@ -183,6 +195,20 @@ TEST_P(VerySlowHost, WhoseDiskHasFewWritesToShowIt) {
   cluster.machine(host).disk().conditions().sync_latency = {500ms, 500ms};
   ASSERT_TRUE(world.RunUntil([this] { return slowest >= 500ms; }));
   ExpectWritesGoOnWithoutIt(0s, "disk");
+}
+
+TEST_P(VerySlowHost, LeavesNoProbeBehindThoughItsRemovalFails) {
+  WriteLightly(8s);
+  sim::Disk& disk = cluster.machine(host).disk();
+  disk.conditions().sync_latency = {500ms, 500ms};
+  disk.conditions().name_error_chance = 1;
+  disk.conditions().failing_paths = "files/probe-";
+  const auto has_probe = Contains(HasSubstr("probe-"));
+  ASSERT_TRUE(world.RunUntil([&] { return testing::Value(disk.Paths(), has_probe); }));
+  world.RunFor(3s);
+  disk.conditions() = {};
+  world.RunFor(20s);
+  EXPECT_THAT(disk.Paths(), Not(has_probe));
 }
 
 TEST_P(VerySlowHost, ThatHearsNothingOrIsNotHeard) {
