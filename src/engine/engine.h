@@ -69,7 +69,7 @@ class Engine {
   // `flushed_index` to a new memtable, on any thread, and have that adopted.
   [[nodiscard]] std::shared_ptr<Memtable> NewMemtable() const;
   void Adopt(Memtable&& replayed);
-  // For each of those entries that was logged within kPrecedence of the last, in order.
+  // For each of those entries that put a collection within kPrecedence of the last, in order.
   void InheritTurns(std::string_view writes);
   // Comes after Adopt. The database is back in service: flushes and jobs may begin.
   void Start();

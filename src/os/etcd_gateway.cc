@@ -234,29 +234,32 @@ std::shared_ptr<Result<>> EtcdGateway::BeginDial(std::size_t endpoint) {
 }
 
 // A call may be slow because it is large, or because all of etcd is. So this fails only if the
-// member answers no new line either, while the next one does. A check fails while etcd has no
-// leader, so it is repeated until one of the two has answered, which also shows who leads now.
+// member is silent on every line, a new one too, while another member answers. A check fails while
+// etcd has no leader, so it is repeated until some member has answered, which also shows who leads.
 Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
   co_await io::Sleep(runtime_, kSuspicion);
-  const std::size_t next = (endpoint + 1) % endpoints_.size();
-  auto own = BeginDial(endpoint);
-  auto other = BeginDial(next);
-  const auto pending = [this](std::size_t member, const std::shared_ptr<Result<>>& dial) {
-    return dials_.contains(member) && dials_.at(member) == dial;
+  std::vector<std::shared_ptr<Result<>>> checks(endpoints_.size());
+  const auto check_all = [&] {
+    for (std::size_t member = 0; member < checks.size(); ++member)
+      checks[member] = BeginDial(member);
   };
-  co_await io::Sleep(runtime_, kSuspicion);
-  const auto answered = [&](std::size_t member, const std::shared_ptr<Result<>>& dial) {
-    return !pending(member, dial) && dial->has_value();
+  const auto pending = [&](std::size_t member) {
+    return dials_.contains(member) && dials_.at(member) == checks[member];
   };
-  while (!pending(endpoint, own) || !answered(next, other) ||
-         runtime_.Now() - dialled_.at(endpoint) < kSuspicion) {
-    if (!answered(endpoint, own) && !answered(next, other)) {
-      own = BeginDial(endpoint);
-      other = BeginDial(next);
+  const auto any_answered = [&] {
+    for (std::size_t member = 0; member < checks.size(); ++member) {
+      if (!pending(member) && checks[member]->has_value()) return true;
     }
+    return false;
+  };
+  check_all();
+  co_await io::Sleep(runtime_, kSuspicion);
+  while (!pending(endpoint) || !any_answered() ||
+         runtime_.Now() - std::max(dialled_.at(endpoint), last_heard_[endpoint]) < kSuspicion) {
+    if (!any_answered()) check_all();
     co_await io::Sleep(runtime_, kRecheck);
   }
-  co_return Fail(ErrorKind::kUnknown, "no answer, though the next member gives one");
+  co_return Fail(ErrorKind::kUnknown, "no answer, though the next member that works gives one");
 }
 
 // A member passes a write to its leader only once. If that leader is lost with it, the member says
@@ -340,8 +343,8 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
     const Result<> read =
         co_await io::WithTimeout(runtime_, silence, line.socket->ReadSome(parser));
     if (!read) co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
+    last_heard_[line.endpoint] = runtime_.Now();
   }
-  last_heard_[line.endpoint] = runtime_.Now();
   if (const Guard* const guard = std::exchange(line.guard, nullptr)) {
     if (const auto ends = guard->certificate_ends()) certificates_end_[line.endpoint] = *ends;
   }

@@ -129,14 +129,20 @@ void Kinship::AddUnread(const catalog::Database& record, Elsewhere& elsewhere,
   }
 }
 
-std::set<std::uint64_t> Kinship::SeedsOf(const catalog::Database& record) const {
-  std::set<std::uint64_t> seeds = {record.settings.identity.phase_seed};
+std::vector<const catalog::Database*> Kinship::WithNamesakes(
+    const catalog::Database& record) const {
+  std::vector<const catalog::Database*> all = {&record};
   for (const auto* by_name : {&erased_by_name_, &dropped_by_name_}) {
     const auto named = by_name->find(record.name);
-    if (named == by_name->end()) continue;
-    for (const catalog::Database* namesake : named->second)
-      seeds.insert(namesake->settings.identity.phase_seed);
+    if (named != by_name->end()) std::ranges::copy(named->second, std::back_inserter(all));
   }
+  return all;
+}
+
+std::set<std::uint64_t> Kinship::SeedsOf(const catalog::Database& record) const {
+  std::set<std::uint64_t> seeds;
+  for (const catalog::Database* each : WithNamesakes(record))
+    seeds.insert(each->settings.identity.phase_seed);
   return seeds;
 }
 
@@ -178,12 +184,16 @@ void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) c
 void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const {
   std::vector<std::string>& unknown = elsewhere.unknown;
   std::set<std::uint64_t> lines = SeedsOf(record);
-  lines.insert(record.templates.begin(), record.templates.end());
+  bool from_template = false;
+  for (const catalog::Database* each : WithNamesakes(record)) {
+    lines.insert(each->templates.begin(), each->templates.end());
+    from_template |= !each->templates.empty();
+  }
   const auto descends_from = [&](const std::set<std::uint64_t>& seeds) {
     return std::ranges::any_of(lines, [&](auto seed) { return seeds.contains(seed); });
   };
   // Its kin by a template may be thousands of other tenants, who are not for it to name.
-  if (!record.templates.empty())
+  if (from_template)
     unknown.emplace_back("what it began with may be in the template that it was made from");
   constexpr std::string_view kUnnoted = "backups that were made, and hosts that were removed,";
   const std::size_t before = unknown.size();

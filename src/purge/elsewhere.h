@@ -78,6 +78,8 @@ class Kinship {
 
   // Its own, and those of the earlier databases of its name.
   [[nodiscard]] std::set<std::uint64_t> SeedsOf(const catalog::Database& record) const;
+  [[nodiscard]] std::vector<const catalog::Database*> WithNamesakes(
+      const catalog::Database& record) const;
   void AddCopies(const catalog::Database& record, Elsewhere& elsewhere, std::size_t most) const;
   void AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const;
   void AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const;

@@ -22,17 +22,21 @@ struct Replayed {
   std::shared_ptr<engine::Memtable> memtable;
   bool had_parts = false;
   std::vector<LogIndex> malformed;  // The last part of each transaction that was left out.
+  std::vector<Bytes> unserved;      // Blocked clients may have yet to see these.
 };
 
-LogIndex LastFlushed(const History& history) {
-  return std::max(history.base(), history.manifest().flushed_index);
+bool PutsCollection(std::string_view writes) {
+  while (!writes.empty()) {
+    if (engine::TakeWrite(writes).entry.typed) return true;
+  }
+  return false;
 }
 
 Replayed Fill(std::shared_ptr<engine::Memtable> memtable, const History& history,
               std::size_t families) {
   Replayed replayed{.memtable = std::move(memtable)};
   Joiner joiner;
-  const LogIndex flushed = LastFlushed(history);
+  const LogIndex flushed = std::max(history.base(), history.manifest().flushed_index);
   const LogIndex last = history.last().index;
   for (LogIndex index = flushed + 1; index <= last; ++index) {
     const Entry& entry = history.at(index);
@@ -40,25 +44,14 @@ Replayed Fill(std::shared_ptr<engine::Memtable> memtable, const History& history
     std::optional<Bytes> writes = joiner.Add(entry);
     if (!writes) continue;
     if (entry.part == Part::kWhole || engine::CheckWrites(writes->view(), families)) {
+      if (history.time() - entry.time < engine::kPrecedence && PutsCollection(writes->view()))
+        replayed.unserved.push_back(*writes);
       replayed.memtable->Add(index, entry.time, std::move(*writes));
     } else {
       replayed.malformed.push_back(index);
     }
   }
   return replayed;
-}
-
-// The last primary's blocked clients may not have been served its final writes.
-void InheritTurns(const History& history, engine::Engine& engine) {
-  const LogIndex flushed = LastFlushed(history);
-  const LogIndex last = history.last().index;
-  LogIndex before = last;
-  while (before > flushed && history.at(last).time - history.at(before).time < engine::kPrecedence)
-    --before;
-  for (LogIndex index = before + 1; index <= last; ++index) {
-    const Entry& entry = history.at(index);
-    if (entry.part == Part::kWhole && entry.has_writes()) engine.InheritTurns(entry.body.view());
-  }
 }
 
 }  // namespace
@@ -86,7 +79,7 @@ Task<bool> Replay(Context& context, const Store& store, engine::Engine& engine) 
                   store.record().name, index);
   }
   engine.Adopt(std::move(*replayed.memtable));
-  InheritTurns(store.history(), engine);
+  for (const Bytes& writes : replayed.unserved) engine.InheritTurns(writes.view());
   co_return replayed.had_parts;
 }
 

@@ -3,6 +3,7 @@
 import functools
 import http.client
 import json
+import os
 import random
 import ssl
 import time
@@ -11,7 +12,8 @@ import resp
 from cluster import background, parallel
 from open_bugs import open_bug
 from rig import Rig
-from wired import CONTROL, Wired, database
+
+CONTROL = bool(os.environ.get("CONTROL"))
 
 
 def longest_pauses(c, names, host, fault, seconds=4):

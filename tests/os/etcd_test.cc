@@ -341,6 +341,31 @@ TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
   EXPECT_TRUE(left);
 }
 
+TEST_F(EtcdTest, SoItDoesIfTheMemberAfterItIsFrozenToo) {
+  StartCluster(3);
+  // Each turn tries another member, until one that does not lead is frozen.
+  int left = 0;
+  for (std::size_t turn = 0; turn < 3 * members.size() && left <= 15; ++turn) {
+    const Member& frozen = members[turn % members.size()];
+    std::vector<Endpoint> endpoints(7, {frozen.client});
+    endpoints.push_back({members[(turn + 1) % members.size()].client});
+    std::list<Etcd> clients;
+    while (clients.size() < 30) {
+      Etcd& client = clients.emplace_back(runtime(), environment->network(), endpoints);
+      RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
+    }
+    frozen.process.Send(SIGSTOP);
+    std::this_thread::sleep_for(100ms);
+    std::vector<Task<Result<Swapped>>> swaps;
+    for (Etcd& client : clients) swaps.push_back(client.Swap({"a", std::nullopt}, {{"a", "1"}}));
+    left = std::ranges::count_if(runtime().Run(WhenAll(std::move(swaps))), [](const auto& swapped) {
+      return !swapped && swapped.error().message.find("the next member") != std::string::npos;
+    });
+    frozen.process.Send(SIGCONT);
+  }
+  EXPECT_GT(left, 15);
+}
+
 TEST_F(EtcdTest, AWriteThatWasPassedToAFrozenLeaderEndsOnceThereIsAnother) {
   StartCluster(3);
   // The client calls only the other two. The leader stays until it has had its turn.

@@ -27,5 +27,16 @@ TEST(Namesakes, TheBackupsAndCopiesOfAnEarlierOneAreNamed) {
   EXPECT_THAT(elsewhere.backups, testing::SizeIs(1));
 }
 
+TEST(Namesakes, SoIsItsTemplate) {
+  catalog::Database first = Record(1, "acme", 7);
+  first.dropped = true;
+  first.templates = {9};
+  catalog::Database second = Record(2, "acme", 7);
+  second.holders = {{"host-0"}};
+  Kinship kinship;
+  for (const catalog::Database* record : {&first, &second}) kinship.Add(*record);
+  EXPECT_THAT(kinship.Of(second).unknown, testing::Contains(testing::HasSubstr("the template")));
+}
+
 }  // namespace
 }  // namespace neap::purge
