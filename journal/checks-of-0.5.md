@@ -50,7 +50,7 @@ No unit test draws a fresh seed. The two causes of chance that were known, [16.1
 
 ## Tests that were changed
 
-A second reader judged each existing test that a fix altered. All are as strict or stricter, but for two.
+A second reader judged each existing test that a fix altered, three of them only [later](more-checks-of-0.5.md). All are as strict or stricter, but for two.
 `OneWrongClock.NorByABackupOnItsMachine` and `NorWhenOnlyItsMachineIsLeft` are **weaker**: they expect `TRYAGAIN` where they expected the value.
 That is bug 21.71, which has an expected failure of its own. The fix was kept, since a lock that ends early is worse than a refusal.
 
@@ -75,6 +75,8 @@ It does not check answers. Figures are thousands of commands a second, in the or
 Only the plain and the forwarded `SET` without a pipeline were slower in every run than in any of 0.4. Which fix costs that was not traced. A purge of that data took 1.2 s in all six runs.
 
 ## Leads
+
+[The later checks](more-checks-of-0.5.md#leads) say which of these are left.
 
 - One run of the case of 20.17 hung, with two hosts gone and no error in their logs. The logs were not kept, and it has not come back.
 - A clone or backup stalls for about 30 s when its source's primary freezes.

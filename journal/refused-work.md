@@ -18,9 +18,10 @@ That work adds to format 4, which has since been released without it. It will ne
 | 15.31, 15.80, 15.120, 16.52, 16.75, 16.103; 2.4, 11.102, 12.40, 12.41, 12.62, 14.1 | Carried over or built again; search `bugs/` for the id |
 | 15.60, 15.70, 12.81 | Covered by [a rule that needs no detection of a standstill](bugs/20.15-clocks-that-stood-still.md) |
 | 17.62 | Found again, and fixed as 21.50 |
-| 13.2 to 13.6 | **Not yet carried over.** Its `journal/peak-faults.md` has cures. Those of 13.2, 13.3 and 13.6 still missed their aims |
-| 8.52, 11.41, 11.104, 14.3, 14.4, 14.5 | **Not yet carried over.** Its pages in `journal/bugs` have cures |
-| 14.2 | **Not yet carried over.** Its cure is a new kind of log entry |
+| 13.2 to 13.6, 11.41, 14.3 | Carried over, and built on where it had missed its aims. Each has a page in `bugs/` |
+| [11.104](bugs/11.103-large-set-algebra.md), [14.2](bugs/14.2-superseded-writes.md) | Fixed in other ways |
+| 8.52 | **Not yet carried over.** Its `journal/bugs/8.52-long-jobs.md` has cures, one of which adds to the manifest |
+| 14.4, 14.5 | Only slow, so their cures wait with the rest of that work |
 | 15.93, 16.85: a restore waits for a host that is cut off, or on probation | Not yet tried on 0.4. The code that it mended is older than the archive |
 | 17.20, 17.60, 17.61, 17.63, 17.64, 16.170 to 16.172: peaks of 2.01, and the costs of 1,200 hosts | Open there, and not yet tried on 0.4, which probably has them |
 | 16.161: late rewrites on a starved machine, at an interval of 8 s | Its experiment showed the same of 0.3 |

@@ -13,8 +13,10 @@
 In that work the longest pause fell from 2.7, 6.1 and 2.3 s to 2.4, 2.1 and 2.2 s. The floor is etcd's election, of 1 to 2 s, which the promise allows for.
 A shorter limit on calls was passed over, since a busy etcd would then never finish one.
 
+A test of this fix froze two neighbours of five members, and databases stopped for 5.5 s (22.171). Only the next member was checked. Now all are.
+
 A member that freezes and does not lead still costs 0.8 s. That is 20.49, which is open.
 
 **Why it was missed.** The simulation has no members of etcd.
 
-**Test.** `EtcdTest.AWriteThatWasPassedToAFrozenLeaderEndsOnceThereIsAnother`.
+**Tests.** `EtcdTest.AWriteThatWasPassedToAFrozenLeaderEndsOnceThereIsAnother` and `SoItDoesIfTheMemberAfterItIsFrozenToo`.

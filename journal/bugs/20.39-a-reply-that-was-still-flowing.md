@@ -8,6 +8,8 @@
 
 **Fix.** The limit is on silence. Smaller pages would only have moved the speed at which it fails.
 
+With several members the call was still given up, since the check of its member queued behind the reply (22.172). A member that is sending anything is now not taken for frozen.
+
 **Why it was missed.** The simulation has no gateway.
 
 **Test.** `test_narrow_link.py`.

@@ -11,3 +11,5 @@
 **Cost.** A purge of a name that was used before may name more. **Why it was missed.** The tests' namesakes were all made by `db create`, and so shared a seed.
 
 **Test.** `Namesakes.TheBackupsAndCopiesOfAnEarlierOneAreNamed`.
+
+**22.173.** A test of this fix found that it left out an earlier namesake's template. Seeds and templates now come from one list of namesakes. The test is `Namesakes.SoIsItsTemplate`.
