@@ -32,6 +32,9 @@ In these runs on real processes, 21 neighbours each wrote 50 times a second, unt
 | 384 MiB | 0, 0 and 23 of over 25,000 | 5%, 5% and 2% |
 | 960 MiB | 0 and 0 of 42,000 | 0 and 3% |
 
+Those runs came before the fix of [22.72](22.72-purges-side-by-side-get-writes-refused.md), a regression of this fix.
+`FilledByOneTenant.AFastFloodGetsANeighbourRefused` is the expected failure for what remains.
+
 **Why it was missed.** The simulation and the audit accept a refusal from any database with a copy on a full disk.
 
 **Tests.** `FilledByOneTenant.*`, and `ErrandTest.TenantsAreStoppedBeforeJobsHaveWrittenWhatTheyReserved`.

@@ -33,6 +33,13 @@ Errand::Errand(Errands& errands, const Terms& terms)
 Task<Result<>> Errand::Reserve() {
   const Result<> reserved =
       co_await errands_.space_.Reserve(room_, terms_.purpose, terms_.write_bytes);
+  if (!reserved && reserved.error().kind == ErrorKind::kUnavailable &&
+      terms_.purpose == Purpose::kJob) {
+    // Work that has the room must not take so long that this job is late.
+    for (Errand& other : errands_.errands_) {
+      if (other.room_.bytes() > 0) other.Hasten(time_left() / 2);
+    }
+  }
   const Uptime now = errands_.runtime_.Now();
   if (reserved || reserved.error().kind != ErrorKind::kSystem || terms_.purpose != Purpose::kJob ||
       now < errands_.next_gamble_) {

@@ -83,11 +83,27 @@ std::uint64_t Space::spare_bytes() const {
 
 Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t bytes) {
   const Uptime deadline = runtime_.Now() + kRoomPatience;
-  if (RoomFor(purpose) < bytes) co_await Measure();
+  const auto room_alone = [&] {
+    return Less(FreeBytes() + ledger_->passing_bytes, reservation.bytes() + KeptFrom(purpose));
+  };
+  // A job that takes this room may get tenants refused.
+  const auto tenants_bytes = [&] {
+    return purpose == Purpose::kJob ? kStoppingMargin.Of(measured_) + NeighboursBytes() : 0;
+  };
+  const auto yields_to_tenants = [&] {
+    const std::uint64_t room = RoomFor(purpose);
+    const std::uint64_t ample = bytes + tenants_bytes();
+    if (room >= ample || room_alone() < ample || spare_bytes() == 0) return false;
+    if (ledger_->reserved_bytes > reservation.bytes()) return true;
+    // Passing bytes may stay for long, or be the job's own. So it waits for those only a while, and
+    // not again for each piece that it writes.
+    const bool turns_low = !low_ && room <= bytes + kLogMargin.Of(measured_);
+    return (room >= tenants_bytes() || turns_low) && runtime_.Now() < deadline;
+  };
+  if (RoomFor(purpose) < bytes + tenants_bytes()) co_await Measure();
   // A disk that can't be measured is left to refuse what it can't take.
-  while (measured_at_ && RoomFor(purpose) < bytes) {
-    const std::uint64_t at_best =
-        Less(FreeBytes() + ledger_->passing_bytes, reservation.bytes() + KeptFrom(purpose));
+  while (measured_at_ && (RoomFor(purpose) < bytes || yields_to_tenants())) {
+    const std::uint64_t at_best = room_alone();
     if (at_best < bytes) {
       ++refusals_;
       Rare<"files: no room">();
@@ -147,7 +163,8 @@ Task<> Space::Measure() {
       std::max(spare / kMeasureAfterShare, kLogMargin.Of(measured_) / kLeastMeasureAfterShare);
   // A moment's room, as between two files, is no recovery, and would hide the trouble from reports.
   const std::uint64_t too_little = low_ ? kLogMargin.Of(measured_) : 0;
-  const bool low = spare <= too_little || measured_.short_of_inodes(low_);
+  // Work under way stops tenants only while it leaves the log too little.
+  const bool low = spare_bytes() <= too_little || room == 0 || measured_.short_of_inodes(low_);
   const bool spent =
       measured_.free_bytes + passing_when_measured_ + (kStoppingMargin.Of(measured_) / 2) <=
           kept_from_all ||

@@ -1,6 +1,7 @@
 #include "files/errand.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "files/common.h"
 #include "sim/world.h"
@@ -180,6 +181,55 @@ TEST_F(ErrandTest, TenantsAreStoppedBeforeJobsHaveWrittenWhatTheyReserved) {
     world_.RunFor(2s);
     EXPECT_EQ(errands_->space().low(), low) << mib;
   }
+}
+
+TEST_F(ErrandTest, JobsSideBySideLeaveRoomForTenants) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;
+  errands_->space().Watch({.databases = [] { return 10; }}, [] {});
+  for (std::uint64_t mib = 1; mib <= 16; ++mib) {
+    std::vector<ErrandRef> jobs{Begin({}, mib * kMiB)};
+    while (world_.Run(jobs.back()->Reserve())) jobs.push_back(Begin({}, mib * kMiB));
+    EXPECT_EQ(jobs.size() - 1, 28 / mib);
+    EXPECT_FALSE(errands_->space().low()) << mib;
+  }
+}
+
+TEST_F(ErrandTest, AJobWaitsOnlyAWhileForPassingBytesBeforeItTakesTenantsRoom) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;
+  Put("files/a", 10 * kMiB);
+  Space::Share passage = errands_->space().NewPassage();
+  passage.Set(10 * kMiB);
+  const ErrandRef job = Begin({}, 20 * kMiB);
+  const Duration began = world_.elapsed();
+  EXPECT_TRUE(world_.Run(job->Reserve()));
+  EXPECT_TRUE(world_.Run(job->TurnToWrite((20 * kMiB) + kKiB)));
+  EXPECT_NEAR(ToSeconds(world_.elapsed() - began), 5, 0.5);
+}
+
+// As when each host is full of its own jobs' output, which waits for room on the others.
+TEST_F(ErrandTest, JobsThatWaitForEachOtherGetTenantsRefused) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;
+  errands_->space().Watch({.databases = [] { return 10; }}, [] {});
+  Put("files/a", 28 * kMiB);
+  Space::Share passage = errands_->space().NewPassage();
+  passage.Set(28 * kMiB);
+  const auto low_beside = [&](std::uint64_t job_bytes) {
+    const ErrandRef job = Begin({}, job_bytes);
+    EXPECT_TRUE(world_.Run(job->Reserve()));
+    world_.RunFor(2s);
+    return errands_->space().low();
+  };
+  const bool refused = low_beside(5 * kMiB / 2);
+  EXPECT_FALSE(low_beside(3 * kMiB / 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refused) << "bug 22.72", "bug 22.72");
+}
+
+TEST_F(ErrandTest, AJobThatIsKeptWaitingHastensTheWorkThatHasItsRoom) {
+  disk_.conditions().capacity_bytes = 32 * kMiB;
+  const ErrandRef first = Begin(1h, 15 * kMiB);
+  ASSERT_TRUE(world_.Run(first->Reserve()));
+  EXPECT_FALSE(world_.Run(Begin(1min, 15 * kMiB)->Reserve()));
+  EXPECT_LT(first->time_left(), 30s);
 }
 
 TEST_F(ErrandTest, AJobThatMayNotFitIsTriedOnlyNowAndThen) {

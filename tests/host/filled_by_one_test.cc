@@ -1,5 +1,6 @@
 // One tenant fills the disks that it shares with others.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/unflushed.h"
 
@@ -62,6 +63,25 @@ TEST_F(FilledByOneTenant, TheLargestIsRefusedFirstAndTheSmallestLast) {
   EXPECT_EQ(cluster.Do(0, {"FLUSHALL"}), "OK");
   world.RunFor(30s);
   for (const char* database : {"acme", "middling", "small"}) ExpectToGrow(database);
+}
+
+TEST_F(FilledByOneTenant, AFastFloodGetsANeighbourRefused) {
+  for (int write = 0; write < 100; ++write, world.RunFor(50ms)) {
+    ASSERT_EQ(Add("middling", kValueBytes), "OK");
+  }
+  int floods_refused = 0;
+  int neighbours_refused = 0;
+  while (floods_refused < 100) {
+    if (Add("acme", 32 * kValueBytes) != "OK") {
+      ++floods_refused;
+      world.RunFor(100ms);
+    }
+    if (const std::string reply = Add("middling", 100); reply != "OK") {
+      ASSERT_THAT(reply, HasSubstr("short of disk space"));
+      ++neighbours_refused;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(neighbours_refused, 0) << "bug 13.6", "bug 13.6");
 }
 
 TEST_F(FilledByOneTenant, ANeighbourThatOnlyOverwritesDoesNotUseUpItsRoom) {
