@@ -8,12 +8,12 @@
 **Fix.** A host with such a queue has one backup send the other a quarter of a second of its load (`Backlogs::TryPeers`). Its own network is excused until that proves quick, or brings no answer.
 And a primary with 16 KiB in flight is deposed only once its heartbeats take as long as a request may. Its handover waits as long for the writes in flight.
 
+At 20 Mbit/s a backup still stepped aside in 4 of 5 runs, probably when the other's connection won most of the primary's uplink. So a peer is now blamed only if the quick link passes the same trial. Then none did in 4 runs.
+
 **Tried first.** One handover as the trial, after which both hosts took the queue for the load's. That ended the rotation, but 9% to 32% of the writes still failed. Writes are forwarded after a handover, and can't be over such a queue.
 
 **Cost.** While a host has such a queue, its peers send up to 2 MiB each way every 5 s. Before format 5 there is no trial, and only round trips and losses count, as in 0.4.
 
-**What remains.** At 20 Mbit/s a host may still step aside for a while, with no failed write.
-
 **Why the simulation and the audit missed it.** Its tests narrowed one host at a time, and its checker allows requests to fail.
 
-**Test.** `VerySlowHost.StaysIfEveryLinkIsAsNarrow`.
+**Test.** `VerySlowHost.StaysIfEveryLinkIsAsNarrow`. The simulation has no uplink that connections share, so the rule on blame was checked only on real processes.

@@ -33,6 +33,7 @@ void Backlogs::Sample(Duration lateness, bool ailing) {
     if (link->channel() != nullptr) Measure(queues_[peer], *link);
   }
 
+  const Uptime now = context_.runtime.Now();
   common_ = {};
   for (auto& [peer, queue] : queues_) {
     const Duration drag = DragOf(queue, lateness);
@@ -50,17 +51,20 @@ void Backlogs::Sample(Duration lateness, bool ailing) {
         quickest_peer = name;
       }
     }
-    if (quickest != nullptr && queue.lateness) {
-      if (!ailing && 4 * quickest->wait.recent() < drag) queue.blame = drag;
-      // An older peer makes no trial.
-      if (quickest->lateness && context_.runtime.format() >= Format::kV5) {
+    // An older peer makes no trial, and takes no blame.
+    if (quickest != nullptr && queue.lateness && context_.runtime.format() >= Format::kV5) {
+      if (quickest->lateness) {
         common_ = std::max(common_, std::min(drag, DragOf(*quickest, lateness)));
         if (common_ >= kLeastDrag && trying_.empty()) trying_.Spawn(TryPeers(peer, quickest_peer));
+      }
+      if (!ailing && 4 * quickest->wait.recent() < drag) {
+        // The quick one may only have won the larger share of a narrow way out.
+        if (trying_.empty()) trying_.Spawn(TryPeers(quickest_peer, context_.self));
+        if (now < peers_wider_until_) queue.blame = drag;
       }
     }
     if (queue.telling.empty()) queue.telling.Spawn(Tell(peer, queue));
   }
-  const Uptime now = context_.runtime.Now();
   if (common_ >= kLeastDrag && now >= peers_wider_until_) excused_until_ = now + kExcusedFor;
 }
 
@@ -94,7 +98,7 @@ Task<> Backlogs::Tell(NodeName peer, Queue& queue) {
   co_await io::Sleep(context_.runtime, kTellPause);
 }
 
-// Both ways, so that one hiccup excuses nothing.
+// Both ways, so that one hiccup excuses nothing. `other` may be this host.
 Task<> Backlogs::TryPeers(NodeName one, NodeName other) {
   if (co_await TooNarrow(one, other) && co_await TooNarrow(other, one)) {
     peers_wider_until_ = {};
