@@ -16,4 +16,4 @@ At 20 Mbit/s a backup still stepped aside in 4 of 5 runs, probably when the othe
 
 **Why the simulation and the audit missed it.** Its tests narrowed one host at a time, and its checker allows requests to fail.
 
-**Test.** `VerySlowHost.StaysIfEveryLinkIsAsNarrow`. The simulation has no uplink that connections share, so the rule on blame was checked only on real processes.
+**Tests.** `VerySlowHost.StaysIfEveryLinkIsAsNarrow` and `IsNotDeposedForAQueueWhoseWritesCommitInTime`. The simulation has no uplink that connections share, so the rule on blame was checked only on real processes.

@@ -156,6 +156,18 @@ TEST_P(VerySlowHost, StaysIfEveryLinkIsAsNarrow) {
   EXPECT_EQ(cluster.Record().config, config);
 }
 
+TEST_P(VerySlowHost, IsNotDeposedForAQueueWhoseWritesCommitInTime) {
+  via = 0;
+  WriteHard();
+  world.RunFor(8s);
+  cluster.machine(0).network().conditions().narrow_bytes_per_s = (host == 0 ? 36 : 24) * kKiB;
+  ASSERT_TRUE(world.RunUntil(
+      [this] { return cluster.Report(0).replication.handovers > 0 || !errors.empty(); }));
+  world.RunFor(200ms);
+  EXPECT_THAT(errors, IsEmpty());
+  EXPECT_NE(cluster.Record().config.primary, "host-0");
+}
+
 TEST_P(VerySlowHost, IsNotWaitedForWhileItIsFarBehind) {
   WriteHard();
   cluster.machine(host).runtime().Pause();
