@@ -357,7 +357,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   if (attempt.has_writes()) {
     NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
-    if (fence != nullptr) fence->OnLogging(attempt.RightUntil());
+    if (fence != nullptr) fence->OnLogging();
   }
   attempt.TakeEffect();
   const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);

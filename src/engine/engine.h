@@ -28,8 +28,8 @@ class Memtable;
 class Fence {
  public:
   [[nodiscard]] virtual Result<> Pass() = 0;
-  // It has passed, and its writes are the next to be logged. See Attempt::RightUntil.
-  virtual void OnLogging(Instant /*right_until*/) {}
+  // It has passed, and its writes are the next to be logged.
+  virtual void OnLogging() {}
 
  protected:
   ~Fence() = default;

@@ -21,7 +21,7 @@ std::uint64_t NumberRequest(io::Runtime& runtime) {
 
 }  // namespace
 
-void KeepingFence::OnLogging(Instant right_until) {
+void KeepingFence::OnLogging() {
   if (tag_.request == 0 && work_ != nullptr && work_->may_hold_job()) {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
@@ -32,7 +32,6 @@ void KeepingFence::OnLogging(Instant right_until) {
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
     result.reply = Bytes(result_.substr(start_));
   }
-  if (right_until != Instant::max()) result.right_until = right_until;
   store.results().Expect(std::move(result));
 }
 
@@ -88,23 +87,12 @@ Task<Result<Outcome>> OutcomeFinder::FindHere(DbId db, WriteTag tag) {
     }
     co_return {};
   };
-  const std::optional<replication::Beat> mark = primary->confirmations().Mark();
   NEAP_CO_LET(const replication::Served served, co_await primary->Serve({}, look));
   primary = replicas_.PrimaryOf(db);
   if (served != replication::Served::kDone || primary == nullptr) co_return moved;
   if (!kept) co_return Outcome{complete ? kNotDone : kUnknown};
-
-  const auto& [result, since] = *kept;
-  if (result.reply.empty()) co_return Outcome{};
-  // Its first run may have been cut off before the clocks had borne its time out.
-  if (mark && result.right_until &&
-      !primary->confirmations().BorneOut(*mark, {since, *result.right_until})) {
-    if (replicas_.context().runtime.Now() - since.uptime >= replication::kClockPatience) {
-      co_return Outcome{};
-    }
-    co_return Fail(ErrorKind::kUnavailable, "a quicker heartbeat may bear its time out");
-  }
-  co_return Outcome{kDone, result.reply};
+  if (kept->result.reply.empty()) co_return Outcome{};
+  co_return Outcome{kDone, kept->result.reply};
 }
 
 }  // namespace neap::host

@@ -41,7 +41,7 @@ class KeepingFence : public engine::Fence {
     start_ = result_.size();
   }
   [[nodiscard]] Result<> Pass() override { return {}; }
-  void OnLogging(Instant right_until) override;
+  void OnLogging() override;
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
 
  private:

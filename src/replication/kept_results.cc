@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/confirmations.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -85,7 +84,7 @@ void KeptResults::Keep(WriteResult result) {
   if (!is_linked()) budget_.users_.push_back(*this);
   memory_bytes_ += MemoryOf(result);
   budget_.used_bytes_ += MemoryOf(result);
-  kept_.push_back({std::move(result), ReadClocks(runtime_)});
+  kept_.push_back({std::move(result), runtime_.Now()});
   budget_.Enforce();
   if (!expiry_.pending()) Expire();
 }
@@ -103,7 +102,7 @@ void KeptResults::ForgetOldest() {
 }
 
 void KeptResults::Expire() {
-  while (!kept_.empty() && runtime_.Now() - kept_.front().since.uptime >= kLife) ForgetOldest();
+  while (!kept_.empty() && runtime_.Now() - kept_.front().since >= kLife) ForgetOldest();
   if (!kept_.empty()) expiry_.Set(kRequestLimit, [this] { Expire(); });
 }
 

@@ -12,7 +12,6 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
-#include "clock/premise.h"
 #include "io/runtime.h"
 #include "replication/entries.h"
 
@@ -22,8 +21,6 @@ struct WriteResult {
   std::uint64_t request = 0;  // Random, and never zero.
   LogIndex index = 0;         // Of the entry that completes its writes.
   Bytes reply;                // Empty if it is too large.
-  // If the reply rests on the time. See clock::Premise.
-  std::optional<Instant> right_until;
 };
 
 class KeptResults : public internal::Linked {
@@ -32,7 +29,7 @@ class KeptResults : public internal::Linked {
 
   struct Kept {
     WriteResult result;
-    clock::Moment since;
+    Uptime since;
   };
 
   // What all the replicas of a host keep. Past the limit, the one that has most gives way.
