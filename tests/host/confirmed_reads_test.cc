@@ -3,6 +3,8 @@
 
 #include <list>
 
+#include <deque>
+
 #include "redis/client.h"
 #include "tests/host/cluster.h"
 
@@ -145,21 +147,33 @@ TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
   EXPECT_LT(world.elapsed() - asked, 15ms);
 }
 
-// Here a write's time must be borne out by a distant host that has no replica.
+// With many heartbeats under way on a distant link, the next leaves well after its write.
 TEST(Confirmations, AMoveWaitsForThoseOfWritesThatHaveCommitted) {
-  Cluster cluster(4);
+  Cluster cluster;
   sim::World& world = cluster.world();
-  cluster.machine(2).Kill();
-  cluster.machine(1).runtime().SetClockError(3s);
-  cluster.machine(3).network().conditions().latency = {400ms, 400ms};
-  world.RunFor(10s);
-  sim::Machine& outside = world.AddMachine("writer");
-  redis::Client client(outside.runtime(), outside.network(), "host-0:1");
-  ASSERT_TRUE(world.Run(client.LogIn("acme", "secret", kLimit)));
-  client.Send({"SET", "k", "v", "EX", "100"});
-  world.RunFor(10ms);
+  sim::Machine& outside = world.AddMachine("writers");
+  std::deque<redis::Client> clients;
+  for (int i = 0; i < 700; ++i) {
+    clients.emplace_back(outside.runtime(), outside.network(), "host-0:1");
+    ASSERT_TRUE(world.Run(clients.back().LogIn("acme", "secret", kLimit)));
+  }
+  for (const std::size_t host : {0, 1, 2}) {
+    sim::Machine& machine = cluster.machine(host);
+    machine.disk().conditions().sync_latency = {1us, 1us};
+    machine.disk().conditions().latency = {1us, 1us};
+    machine.consensus().conditions().latency = {1us, 1us};
+    const Duration latency = host == 0 ? Duration(1us) : Duration(75ms);
+    machine.network().conditions().latency = {latency, latency};
+  }
+  world.RunFor(1min);
   cluster.Change([](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
-  EXPECT_EQ(world.Run(client.Receive(kLimit)).value().text, "OK");
+  for (int key = 0; redis::Client & client : clients) {
+    world.RunFor(250us);
+    client.Send({"SET", std::to_string(key++), "v"});
+  }
+  for (redis::Client& client : clients) {
+    EXPECT_EQ(world.Run(client.Receive(kLimit)).value().text, "OK");
+  }
   world.RunFor(100ms);
   EXPECT_EQ(cluster.Record().config.primary, "host-1");
 }
