@@ -47,9 +47,11 @@ void Scourer::ReviewSpares() {
   const std::optional<Instant> floor = context_.files.Floor(store_.id());
   const bool in_the_way =
       behind(floor) || (floor == purge::kUnknown && carried_out_ < settings.purge_before);
-  if (shortened || (in_the_way && !behind(engine::PurgedThrough(store_.history().manifest())))) {
-    holdings.DropSpares();
-  }
+  // No rewrite reaches a request by a fast clock, but later requests wait only for their own times.
+  const auto slices = engine::PurgedThrough(store_.history().manifest());
+  const bool ahead = settings.purge_before > store_.history().time();
+  const bool rewritten = !behind(slices) || (ahead && floor < slices);
+  if (shortened || (in_the_way && rewritten)) holdings.DropSpares();
 }
 
 Task<> Scourer::ScourLog() {
