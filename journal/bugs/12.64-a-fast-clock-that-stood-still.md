@@ -1,6 +1,6 @@
 # 12.64: a fast clock that stands still until it is right
 
-**Fixed where a host saw the clock step, or hears another machine.** The rest is open.
+**Fixed where a host saw the clock step in this boot, or hears another machine.** The rest is open.
 
 The only clock is 15 s fast, a rewrite runs, and a key is deleted. The machine is then paused for 15 s with all of its clocks standing still.
 Its clock is now right, and no step was ever made. `purged_through` passes the delete, while the value is still on disk. The next rewrite or `db purge` removes it.
@@ -10,14 +10,20 @@ Its clock is now right, and no step was ever made. `purged_through` passes the d
 The proof below had been taken to cover the whole bug. But its clock is fast from the start. In the case that was found it *became* fast, by a step that the hosts saw against their time since boot.
 That step reads like a pause after which the clock was put right, so keys must go by the new time. A claim need not: a smaller one is true in both.
 
-Each host adds up its clock's steps (`OwnClock::Leapt`). In a cluster on one machine it reports what is left over, and `Account::Through` takes that off every time after the first step.
-Earlier times stay, so no figure falls back. Lateness and `db purge --wait` compare two readings of one clock, and ignore it.
+Each host lists its clock's steps forward (`clock::Leaps`). In a cluster on one machine it reports them, and keeps them in a file for the rest of the boot. `Account::Through` takes each off the times after it.
+The first version kept only their sum, in memory, which [failed in three ways](22.82-steps-that-were-summed.md). Lateness and `db purge --wait` compare two readings of one clock, and ignore it.
 A lone replica in a fleet of several machines now [goes by their clocks too](22.100-a-lone-replicas-clock.md).
 
-**Cost.** After a true step forward on one machine, the figure is that much too early until every host has restarted. A replica's report has one more field, from format 5.
-Keeping the steps in the log would outlast a restart, but one pause would then lower the figure until the next reboot. Waiving them while nothing has been written since the rewrite would make the figure fall at the next write.
+**Cost.** After a true step forward on one machine, the figure is that much too early until the next reboot. A replica's report has one more field, from format 5.
+Waiving the steps while nothing has been written since the rewrite would make the figure fall at the next write.
 
-## Why no program can tell if no host saw a step
+## What is open
+
+- The clock was fast from the machine's boot, or became so by drift. No program can tell, as shown below.
+- It was stepped while no host ran, or every host that saw the step died before it could store it, or lost that file. A host could note its clock at every start, but would not know when in its absence the step came, so the figure would fall. That was not tried.
+- A lone replica in a fleet of several machines hears none of them. Its steps are not reported.
+
+## Why no program can tell if there was no step
 
 Take a run with a right clock and no fault, in which a value that was deleted at `D` is still on disk. For any `d`, make a second run: everything up to the delete happens `d` earlier,
 under a clock that is `d` fast, and the machine then stands still for `d`. The program gets the same requests, and the same readings of every clock, in the same order. So it claims the same time `C` in both.
@@ -37,5 +43,5 @@ In the second run the delete was at `D - d`, so the claim is true only if `C <= 
 
 The claim is true by that machine's own clock, so it is wrong by no more than that clock was. `db purge --wait` still removes all that was deleted before it.
 
-**Tests.** `AFastClockThatStandsStillUntilItIsRight.LeavesNoFalseClaim`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight`.
-The simulation has no cluster on one machine. `ShouldLeaveNoneIfNoHostSawItStep` is expected to fail.
+**Tests.** `AFastClockThatStandsStillUntilItIsRight`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight`.
+The simulation has no cluster on one machine. `ShouldLeaveNoneIfNoHostSawItStep` boots with a fast clock, and is expected to fail.

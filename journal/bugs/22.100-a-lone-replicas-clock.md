@@ -13,7 +13,7 @@ The first version fell back on its own clock as soon as the last neighbour refus
 **Cost.** Its commands that need the time wait for a neighbour's heartbeat. If both neighbours freeze, they wait up to 3 s. In a cluster of two machines, the other's fast clock can now [refuse them](21.71-an-outvoted-clock.md).
 The tests of an only clock had used a lone replica among five machines. They now put its fellow hosts on its machine, and assert what they did.
 
-**What has no fix.** A lone replica that reaches no other host within 3 s goes by its own clock, unless the last that it heard were ahead of that. A pause leaves no trace in the machine that was paused.
+**What has no fix.** A lone replica that reaches no other host within 3 s, or whose last neighbour has [stopped in order](22.84-waiting-for-a-host-that-had-stopped.md), goes by its own clock and [any lead that it last heard](22.80-a-dead-neighbours-fast-clock.md). A pause leaves no trace in the machine that was paused.
 Refusing instead would stop every time to live on the survivor of two machines, and etcd tells its time only to the second. This is the promise's limit of an only clock that is wrong.
 
-**Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.
+**Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. `ShouldEndNoLockEarlyThoughNoOtherHostIsLeft` is expected to fail. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.

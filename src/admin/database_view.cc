@@ -14,7 +14,7 @@ bool Contains(const std::vector<NodeName>& hosts, const NodeName& host) {
 purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
   purge::Testimony testimony{report.places,  report.wall_time,      report.database_time,
                              report.setback, report.unstepped_time, report.unchecked,
-                             report.leap};
+                             report.leaps};
   // A report that lists no places counts as one.
   if (report.places.empty())
     purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);

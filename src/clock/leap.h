@@ -4,20 +4,30 @@
 // It may be fast by that much, and may then stand still until it is right, which nothing shows.
 #pragma once
 
-#include <algorithm>
+#include <span>
+#include <vector>
 
 #include "base/time.h"
 
 namespace neap::clock {
 
 struct Leap {
-  // A true time that had come when the clock read `time`, if it was right before.
-  [[nodiscard]] Instant Discount(Instant time) const {
-    return time <= from ? time : std::max(from, time - length);
-  }
-
   Instant from{};  // What it last read before.
   Duration length{};
+};
+
+// A true time that had come when the clock read `time`, unless it was fast before the first.
+[[nodiscard]] Instant Discount(std::span<const Leap> leaps, Instant time);
+
+// Those of one boot.
+struct Leaps {
+  // A step back undoes the latest, and is no credit against any to come. Returns whether `steps`
+  // has changed.
+  bool Note(Uptime now, Instant wall);
+
+  Uptime read_at;
+  Instant read{};
+  std::vector<Leap> steps;  // Oldest first.
 };
 
 }  // namespace neap::clock

@@ -20,11 +20,7 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   const bool drifted =
       !doubted_ && boot_time < believed_ && believed_ - boot_time <= unread - AtLeast(unread);
   if (Agree(boot_time, believed_) || drifted || (same_step && now - doubted_->seen >= kDoubt)) {
-    if (!Agree(boot_time, believed_)) {
-      error_ += boot_time - believed_;
-      stepped_ += boot_time - believed_;
-    }
-    if (stepped_ <= kLeastStep) unleapt_ = wall;
+    if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
     believed_ = boot_time;
     doubted_.reset();
   } else if (!same_step) {
@@ -33,12 +29,6 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   }
   const auto [earliest, latest] = std::minmax(believed_, boot_time);
   return {earliest + now.time_since_epoch(), latest + now.time_since_epoch()};
-}
-
-Leap OwnClock::Leapt(Uptime now, Instant wall) {
-  const Instant latest = Read(now, wall).latest;
-  const Duration length = stepped_ + (latest - now.time_since_epoch() - believed_);
-  return length > kLeastStep ? Leap{unleapt_, length} : Leap{};
 }
 
 void OwnClock::Compare(Uptime now, Instant wall, std::span<const Reading> others) {

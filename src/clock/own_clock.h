@@ -8,7 +8,6 @@
 #include <optional>
 #include <span>
 
-#include "clock/leap.h"
 #include "clock/reading.h"
 
 namespace neap::clock {
@@ -19,8 +18,7 @@ inline constexpr Duration kDoubt = 2s;
 class OwnClock {
  public:
   // Each call is given the time since boot, and what the wall clock reads.
-  OwnClock(Uptime now, Instant wall)
-      : believed_(wall - now.time_since_epoch()), read_(now), unleapt_(wall) {}
+  OwnClock(Uptime now, Instant wall) : believed_(wall - now.time_since_epoch()), read_(now) {}
 
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
   Reading Read(Uptime now, Instant wall);
@@ -30,8 +28,6 @@ class OwnClock {
   // How far ahead it may be: by its steps since another clock last agreed with it, or if none ever
   // has, by the one that contradicted it.
   [[nodiscard]] Duration error() const { return error_; }
-  // By all of its steps together, since this host started.
-  [[nodiscard]] Leap Leapt(Uptime now, Instant wall);
 
  private:
   struct Step {
@@ -44,8 +40,6 @@ class OwnClock {
   std::optional<Step> doubted_;
   bool seconded_ = false;
   Duration error_{};
-  Duration stepped_{};
-  Instant unleapt_;
 };
 
 }  // namespace neap::clock

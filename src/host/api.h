@@ -145,7 +145,7 @@ struct ReplicaReport {
   std::optional<Instant> unstepped_time;
   // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
   bool unchecked = false;
-  clock::Leap leap;  // Of the only machine's clock. From format 5.
+  std::vector<clock::Leap> leaps;  // Of the only machine's clock. From format 5.
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

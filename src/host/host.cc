@@ -14,6 +14,7 @@
 #include "host/figures.h"
 #include "host/image_clock.h"
 #include "host/images.h"
+#include "host/leaps.h"
 #include "host/missed_deadlines.h"
 #include "host/stranding.h"
 #include "io/patience.h"
@@ -184,7 +185,10 @@ Task<Result<>> Host::Serve() {
   const auto folders = replicas_.contexts();
   const auto sound = std::ranges::find_if(folders, [](auto& folder) { return !folder.failure; });
   if (sound != folders.end()) {
-    co_await probation_.Begin(volumes_.of(*sound).disk);
+    io::Disk& disk = volumes_.of(*sound).disk;
+    co_await probation_.Begin(disk);
+    co_await RecallLeaps(replicas_.context(), disk);
+    scope_.Spawn(StoreLeaps(replicas_.context(), disk));
   }
   scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));

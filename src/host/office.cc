@@ -50,9 +50,7 @@ void DescribeClock(const Replica& replica, ReplicaReport& report) {
                        clock::Source::kSeveralMachines;
   }
   const replication::Context& context = replica.context();
-  if (context.links.one_machine()) {
-    report.leap = context.links.clock().Leapt(context.runtime.Now(), context.runtime.WallTime());
-  }
+  if (context.links.one_machine()) report.leaps = context.links.NoteLeaps().steps;
 }
 
 ReplicaReport Describe(const Replica& replica, bool with_record) {

@@ -56,7 +56,7 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {
     setback_ = std::max(setback_, testimony.setback);
-    if (testimony.leap.length > 0s) leaps_.push_back(testimony.leap);
+    if (!testimony.leaps.empty()) leaps_.push_back(testimony.leaps);
     // The step counts unless some other clock is nearer to the old reading than to the new.
     if (const auto old = testimony.unstepped;
         old && testimony.clock && *old - clocks.back() > clocks.back() - *testimony.clock) {
@@ -100,7 +100,7 @@ Instant Account::Proved(const Line& line) const {
 
 Instant Account::LessLeaps(Instant through) const {
   Instant least = through;
-  for (const clock::Leap& leap : leaps_) least = std::min(least, leap.Discount(through));
+  for (const auto& leaps : leaps_) least = std::min(least, clock::Discount(leaps, through));
   return least;
 }
 

@@ -23,7 +23,7 @@ struct Testimony {
   clock::Setback setback;
   std::optional<Instant> unstepped;  // What its clock would read, but for a step that is in doubt.
   bool unchecked = false;  // Its times go by one clock, and it can't tell if that was set back.
-  clock::Leap leap;
+  std::vector<clock::Leap> leaps;
 };
 
 // One place on one host. Its times go by the database's.
@@ -86,7 +86,7 @@ class Account {
   Instant at_latest_;
   Instant horizon_ = Instant::max();
   clock::Setback setback_;
-  std::vector<clock::Leap> leaps_;
+  std::vector<std::vector<clock::Leap>> leaps_;  // As each host saw them.
   bool unchecked_ = false;  // Its times go by one clock, and no holder that answered can check it.
   std::optional<Instant> undated_;
   Instant created_;

@@ -24,9 +24,9 @@ std::optional<clock::Mark> MarkOf(const Services& services, const Link* link) {
     return mark;
   }
   const clock::Reading& read = link->sample().clock;
-  const std::optional<Uptime> uptime = link->answered();
-  if (!uptime || read.latest - read.earliest >= clock::kTolerance) return std::nullopt;
-  return clock::Mark{.boot = kAnyBoot, .uptime = *uptime, .time = read.latest};
+  const bool undated = link->sampled() == Uptime::min();  // Its Pong did not say.
+  if (undated || read.latest - read.earliest >= clock::kTolerance) return std::nullopt;
+  return clock::Mark{.boot = kAnyBoot, .uptime = link->sampled(), .time = read.latest};
 }
 
 // Reads one clock of each machine, and works out what each showed as this began.
@@ -110,6 +110,13 @@ const clock::Outvoted* Arbiter::Find(const Link* link) const {
 }
 
 const clock::Outvoted* Arbiter::own() const { return Find(nullptr); }
+
+bool Arbiter::OwnMayBeFast() const {
+  clock::OwnClock clock = commons_.links.clock();
+  const Uptime now = commons_.services.runtime.Now();
+  const Instant wall = commons_.services.runtime.WallTime();
+  return CorrectOwn(clock.Read(now, wall)).earliest < wall || clock.error() > clock::kTolerance;
+}
 
 clock::Reading Arbiter::CorrectOwn(const clock::Reading& reading) const {
   const clock::Outvoted* const found = own();

@@ -22,6 +22,8 @@ class Arbiter {
   // These change nothing, so a desk may call them.
   // What was found of this host's clock, if that still holds.
   [[nodiscard]] const clock::Outvoted* own() const;
+  // Whether it has been outvoted, or set forward since another last agreed with it.
+  [[nodiscard]] bool OwnMayBeFast() const;
   // A reading of that, or of a peer's, less any error that is known.
   [[nodiscard]] clock::Reading CorrectOwn(const clock::Reading& reading) const;
   [[nodiscard]] clock::Reading Correct(const Link& link, const clock::Reading& reading) const;

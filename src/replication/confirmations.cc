@@ -40,8 +40,9 @@ Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premis
   }
   const Arbiter& arbiter = context_.commons.arbiter;
   Votes votes{.lacking = others.links().empty() ? 1 : 2};
-  if (arbiter.CorrectOwn({premise.came.wall, premise.came.wall}).latest <= premise.until)
-    --votes.lacking;
+  Instant came = premise.came.wall;
+  if (others.links().empty()) came += followers_.LastLead();
+  if (arbiter.CorrectOwn({came, came}).latest <= premise.until) --votes.lacking;
   for (Link* const link : others.links()) {
     clock::Sample sample = link->sample();
     sample.clock = arbiter.Correct(*link, sample.clock);

@@ -91,6 +91,10 @@ Witnesses Followers::OtherClocks(Uptime now) const {
   return witnesses;
 }
 
+Duration Followers::LastLead() const {
+  return quorum_ == 1 ? context_.commons.neighbours.LastLead(context_.commons.arbiter) : 0s;
+}
+
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
   const Arbiter& arbiter = context_.commons.arbiter;
   const Uptime now = context_.runtime.Now();
@@ -108,9 +112,8 @@ clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) 
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
   if (quorum_ == 1) {
     // What has expired stays so, and the other machine may only be restarting.
-    const bool may_be_fast = own.error() > clock::kTolerance || reading.earliest < wall;
-    if (may_be_fast && AwaitsAClock()) return estimate.Hear(now, reading, {});
-    return only_clock(arbiter.CorrectOwn({wall, wall}));
+    if (AwaitsAClock() && arbiter.OwnMayBeFast()) return estimate.Hear(now, reading, {});
+    return only_clock(arbiter.CorrectOwn({wall, wall + LastLead()}));
   }
   // Left on one machine, it has that one's clock, and what that would read without its error.
   const Duration error = arbiter.own() != nullptr ? Duration::zero() : own.error();

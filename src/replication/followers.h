@@ -49,8 +49,10 @@ class Followers {
   [[nodiscard]] Witnesses OtherClocks(Uptime now) const;
   // Whether it has one replica, and a link to another machine may be about to come up.
   [[nodiscard]] bool AwaitsAClock() const {
-    return quorum_ == 1 && context_.commons.neighbours.Awaited();
+    return quorum_ == 1 && context_.commons.neighbours.Awaited(context_.commons.arbiter);
   }
+  // For when it hears no other clock. Zero unless it has one replica: see Neighbours::LastLead.
+  [[nodiscard]] Duration LastLead() const;
   // The true time lies between these, if at most one clock is wrong, and this host's have not stood
   // still since it heard the others.
   [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;

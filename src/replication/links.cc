@@ -78,6 +78,7 @@ void Link::OnPong(const Pong& pong, Uptime now) {
   trip_ += (std::min(now - pong.sent, lease()) - trip_) / kTripsInMean;
   least_trip_ = std::min(now - pong.sent, up_ ? least_trip_ : Duration::max());
   answered_ = pong.answered;
+  sampled_ = pong.answered.value_or(Uptime::min());
   OnSample(ping.beat, {pong.sent, now, pong.clock});
   // A late answer, as after a pause, leaves the peer's clock vague, and times to live would end
   // late.
@@ -144,6 +145,7 @@ void Links::Tick() {
   if (!links_.empty()) ++ticks_;
   Locate();
   CompareClocks();
+  NoteLeaps();
   for (auto next = links_.begin(); next != links_.end();) {
     const auto& [peer, link] = *next;
     if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
@@ -170,6 +172,13 @@ void Links::CompareClocks() {
   };
   const bool unchecked = !links_.empty() && abs(clock_.error()) > clock::kLeastStep;
   if (unchecked || std::ranges::any_of(links_, differs)) LinkToOtherMachines();
+}
+
+// A step forward counts at once, and a step back once it is believed.
+const clock::Leaps& Links::NoteLeaps() {
+  const Uptime now = runtime_.Now();
+  if (leaps_.Note(now, clock_.Read(now, runtime_.WallTime()).latest)) leaps_changed_.NotifyAll();
+  return leaps_;
 }
 
 // Only a third clock can show that the faster of two is wrong.

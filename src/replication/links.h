@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "catalog/directory.h"
+#include "clock/leap.h"
 #include "clock/own_clock.h"
 #include "clock/premise.h"
 #include "replication/confirmer.h"
@@ -62,6 +63,8 @@ class Link final : public Confirmer {
   [[nodiscard]] clock::Reading Clock(Uptime now) const;
   // What it read for answered_beat().
   [[nodiscard]] const clock::Sample& sample() const { return sample_; }
+  // When that was, by the peer's own count. Unlike answered(), it outlasts the connection.
+  [[nodiscard]] Uptime sampled() const { return sampled_; }
   // When it was last found further on than this host's count allows, by a silence or more.
   [[nodiscard]] Uptime leapt() const { return leapt_; }
 
@@ -106,6 +109,7 @@ class Link final : public Confirmer {
   Condition condition_;
   std::vector<Condition> more_;
   clock::Sample sample_;
+  Uptime sampled_{};
   clock::Sample sharpest_;  // The last, or one just before it that bounds the clock more closely.
   std::optional<Beat> sharpest_until_;  // If it is not the last: the heartbeat that replaces it.
   Uptime leapt_ = Uptime::min();
@@ -148,6 +152,11 @@ class Links {
   }
 
   [[nodiscard]] clock::OwnClock& clock() { return clock_; }
+  // That clock's steps forward, up to now.
+  const clock::Leaps& NoteLeaps();
+  [[nodiscard]] Signal& leaps_changed() { return leaps_changed_; }
+  // Goes on from what an earlier start of the host noted, in the same boot.
+  void ResumeLeaps(clock::Leaps leaps) { leaps_ = std::move(leaps); }
   // Whether every host of the cluster is on one.
   [[nodiscard]] bool one_machine() const { return one_machine_; }
   // Of links that are up. See witnesses.h.
@@ -179,6 +188,8 @@ class Links {
   Beat& last_beat_;
   std::function<bool()> muted_;
   clock::OwnClock clock_;
+  clock::Leaps leaps_{runtime_.Now(), runtime_.WallTime()};
+  Signal leaps_changed_;
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
   std::map<const rpc::Channel*, Link*> by_channel_;

@@ -17,18 +17,10 @@ bool MayAnswer(const Link& link, Uptime now, Duration patience) {
   return !link.refused() && now - link.down_since() < patience;
 }
 
-// Whether the last that were heard all showed this host's clock to be slow.
-bool LeftItBehind(std::span<const std::shared_ptr<Link>> links, const clock::Moment& now) {
-  Uptime last = Uptime::min();
-  for (const std::shared_ptr<Link>& link : links) {
-    if (link->answered_beat() > 0) last = std::max(last, link->last_pong());
-  }
-  const auto seconded = [&](const std::shared_ptr<Link>& link) {
-    const Instant time = link->sample().clock.earliest + (now.uptime - link->last_pong());
-    return link->answered_beat() > 0 && last - link->last_pong() < kTicksPerPing * kTick &&
-           time <= now.wall + clock::kLeastStep;
-  };
-  return last != Uptime::min() && std::ranges::none_of(links, seconded);
+// A host that is failing or slow also says that it is leaving.
+bool SaidItWouldStop(const Link& link) {
+  const Condition& last = link.condition(0);
+  return last.leaving && !last.failing && !last.slow;
 }
 
 }  // namespace
@@ -39,14 +31,32 @@ Neighbours::Neighbours(const NodeName& self, io::Runtime& runtime,
   timer_.Set(kChoosePause, [this] { Choose(); });
 }
 
-bool Neighbours::Awaited() const {
+bool Neighbours::Awaited(const Arbiter& arbiter) const {
   if (std::ranges::any_of(chosen_, IsUp)) return false;
-  const clock::Moment now{runtime_.Now(), runtime_.WallTime()};
   // One that refuses may be restarting.
-  const auto just_lost = [&](const std::shared_ptr<Link>& link) {
-    return now.uptime - link->down_since() < kPatience;
-  };
-  return std::ranges::any_of(chosen_, just_lost) || LeftItBehind(chosen_, now);
+  return std::ranges::any_of(chosen_, [&](const std::shared_ptr<Link>& link) {
+    return runtime_.Now() - link->down_since() < kPatience &&
+           (!SaidItWouldStop(*link) || arbiter.OwnMayBeFast());
+  });
+}
+
+Duration Neighbours::LastLead(const Arbiter& arbiter) const {
+  if (std::ranges::any_of(chosen_, IsUp)) return {};
+  Uptime last = Uptime::min();
+  for (const std::shared_ptr<Link>& link : chosen_) {
+    if (link->answered_beat() > 0) last = std::max(last, link->last_pong());
+  }
+  const clock::Moment now{runtime_.Now(), runtime_.WallTime()};
+  std::optional<Duration> least;
+  for (const std::shared_ptr<Link>& link : chosen_) {
+    if (link->answered_beat() == 0 || last - link->last_pong() >= kTicksPerPing * kTick) continue;
+    const clock::Sample& sample = link->sample();
+    const clock::Reading read = arbiter.Correct(*link, sample.clock);
+    if (read.earliest + (now.uptime - sample.answered) <= now.wall + clock::kLeastStep) return {};
+    const Duration lead = read.latest + (now.uptime - sample.asked) - now.wall;
+    least = std::min(least.value_or(lead), lead);
+  }
+  return least.value_or(Duration::zero());
 }
 
 Task<> Neighbours::Await() {

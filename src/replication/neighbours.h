@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "replication/arbiter.h"
 #include "replication/links.h"
 
 namespace neap::replication {
@@ -17,10 +18,14 @@ class Neighbours {
 
   // With any that it has passed over because they are down. Empty in a cluster on one machine.
   [[nodiscard]] std::span<const std::shared_ptr<Link>> links() const { return chosen_; }
-  // Whether none can be heard, though one may be about to answer.
-  [[nodiscard]] bool Awaited() const;
-  // Returns once that is not so.
+  // Whether none can be heard, though one may be about to answer. One that said that it would stop
+  // is awaited only if this host's clock may be fast.
+  [[nodiscard]] bool Awaited(const Arbiter& arbiter) const;
+  // Returns once one has answered, or none is likely to.
   Task<> Await();
+  // How far this host's clock may be slow, if none can be heard and the last that were heard were
+  // all ahead of it. Otherwise zero.
+  [[nodiscard]] Duration LastLead(const Arbiter& arbiter) const;
 
  private:
   void Choose();

@@ -374,6 +374,10 @@ std::string Primary::Obstacle() const {
   if (followers_.Alone() && (LacksCatalog() || confirmations_.awaited())) {
     return fmt::format("its only replica, on {}, is waiting for the catalog", context_.self);
   }
+  if (followers_.Alone() && followers_.AwaitsAClock()) {
+    return fmt::format("its only replica, on {}, is waiting for another machine's clock",
+                       context_.self);
+  }
   std::vector<NodeName> awaited;
   for (const Follower& follower : followers_) {
     if (!follower.sound() && (follower.required || !followers_.Present())) {

@@ -155,6 +155,7 @@ Duration PrimaryClock::WaitFor(Instant time) {
   const clock::Reading own = context_.links.clock().Read(now, context_.runtime.WallTime());
   std::vector clocks{arbiter.CorrectOwn(own).latest};
   const Witnesses others = followers_.OtherClocks(now);
+  if (others.links().empty()) clocks.front() += followers_.LastLead();
   for (const Link* const link : others.links()) {
     const clock::Sample& sample = link->sample();
     clocks.push_back(arbiter.Correct(*link, sample.clock).latest + (now - sample.answered));

@@ -668,10 +668,36 @@ TEST_F(AFastClockThatStandsStillUntilItIsRight, LeavesNoFalseClaim) {
   EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
 }
 
-// Its disk and its clocks are then just what a right clock and no pause would have left.
-TEST_F(AFastClockThatStandsStillUntilItIsRight, ShouldLeaveNoneIfNoHostSawItStep) {
+TEST_F(AFastClockThatStandsStillUntilItIsRight, NorOnceEveryHostHasRestarted) {
   SetError(15s);
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+  ASSERT_TRUE(ClaimIsTrue());
+  const Instant shown = rig.Show("acme").PurgedThrough();
+  RestartAll();
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), shown);
+}
+
+TEST_F(AFastClockThatStandsStillUntilItIsRight, NorIfItHadOnceBeenSetBack) {
+  KillAll();
+  SetError(15s);
+  RestartAll();
+  SetError(0s);
+  rig.world().RunFor(1min);
+  SetError(15s);
+  EXPECT_TRUE(ClaimIsTrue());
+}
+
+TEST_F(AFastClockThatStandsStillUntilItIsRight, LowersNoClaimOfTheNextBoot) {
+  SetError(15s);
+  ASSERT_TRUE(ClaimIsTrue());
+  Reboot();
+  DeleteAfterARewrite(0s);
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+}
+
+TEST_F(AFastClockThatStandsStillUntilItIsRight, ShouldLeaveNoneIfNoHostSawItStep) {
+  KillAll();
+  SetError(15s);
+  Reboot();
   const bool sound = ClaimIsTrue();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.64", "bug 12.64");
 }
@@ -687,6 +713,16 @@ TEST_F(OneMachine, NeitherTakesAClaimBackNorIsLateForAStepForward) {
   EXPECT_LE(rig.Show("acme").PurgedThrough(), rig.world().WallTime());
   EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
   EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+}
+
+TEST_F(OneMachine, TakesNoClaimBackForASecondStepForward) {
+  SetError(500ms);
+  rig.world().RunFor(20s);
+  DeleteAfterARewrite(500ms);
+  const Instant shown = rig.Show("acme").PurgedThrough();
+  SetError(1min);
+  rig.world().RunFor(5s);
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), shown);
 }
 
 TEST_F(OneWrongClock, OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight) {

@@ -38,6 +38,11 @@ class Scene {
     ASSERT_TRUE(cluster.Settle());
     world.RunFor(30s);
   }
+  // As a SIGTERM does.
+  void Stop(std::size_t host) {
+    world.Run(cluster.host(host).HandOver());
+    cluster.machine(host).Kill();
+  }
   void AwaitService() {
     for (int tries = 0; cluster.Do(0, {"SET", "other", "v"}) != "OK"; ++tries) {
       ASSERT_LT(tries, 100);
@@ -395,6 +400,50 @@ TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
   WakeAndExpectRightAnswers({0, 1, 2});
 }
 
+TEST_F(StandstillOfALoneReplica, ShouldEndNoLockEarlyThoughNoOtherHostIsLeft) {
+  for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+  world.RunFor(5s);
+  Prepare(30min);
+  const Instant asked = world.WallTime() + 700ms;
+  const bool locked = SendInAStandstill({"SET", "lock", "v", "EX", "5"}).text == "OK";
+  runtime(0).SetClockError(0s);
+  world.RunFor(asked + 5s - (2 * kPromisedError) - world.WallTime());
+  const bool early = locked && cluster.Do(0, {"EXISTS", "lock"}) == "0";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(early) << "bug 22.100", "bug 22.100");
+}
+
+TEST(ALoneReplica, ServesOnOnceItsLastNeighbourHasDiedWithAFastClock) {
+  for (const bool outvoted : {false, true}) {
+    SCOPED_TRACE(outvoted);
+    Scene scene(3);
+    scene.KeepOneReplica();
+    scene.Prepare(30min);
+    if (!outvoted) scene.cluster.machine(2).Kill();
+    scene.runtime(1).SetClockError(outvoted ? Duration(1h) : Duration(500ms));
+    scene.world.RunFor(4s);
+    if (outvoted) scene.cluster.machine(2).Kill();
+    scene.world.RunFor(2s);
+    scene.cluster.machine(1).Kill();
+    scene.world.RunFor(15s);
+    ASSERT_EQ(scene.AskAndJudge(), 2);
+    scene.ExpectWholeLocks();
+  }
+}
+
+TEST(ALoneReplica, DoesNotWaitForANeighbourThatStoppedInOrder) {
+  Scene scene(3);
+  scene.KeepOneReplica();
+  scene.cluster.machine(2).Kill();
+  scene.world.RunFor(5s);
+  scene.Prepare(30min);
+  scene.Stop(1);
+  for (int i = 0; i < 10; ++i, scene.world.RunFor(100ms)) {
+    const Instant asked = scene.world.WallTime();
+    EXPECT_EQ(scene.AskAndJudge(), 2);
+    EXPECT_LT(scene.world.WallTime() - asked, 200ms);
+  }
+}
+
 TEST(ALoneReplica, ExpiresNothingByAFastClockThatOthersOutvote) {
   Scene scene(3);
   scene.KeepOneReplica();
@@ -411,19 +460,21 @@ TEST(ALoneReplica, ExpiresNothingByAFastClockThatOthersOutvote) {
 }
 
 TEST(ALoneReplica, NorWhileTheOnlyOtherHostRestarts) {
-  Scene scene(3);
-  scene.KeepOneReplica();
-  scene.cluster.machine(2).Kill();
-  scene.Prepare(30min);
-  scene.runtime(0).SetClockError(1h);
-  scene.world.RunFor(5s);
-  scene.cluster.machine(1).Kill();
-  scene.world.RunFor(500ms);
-  scene.AskAndJudge();
-  scene.cluster.Start(1);
-  scene.runtime(0).SetClockError(0s);
-  scene.world.RunFor(5s);
-  EXPECT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
+  for (const bool in_order : {false, true}) {
+    Scene scene(3);
+    scene.KeepOneReplica();
+    scene.cluster.machine(2).Kill();
+    scene.Prepare(30min);
+    scene.runtime(0).SetClockError(1h);
+    scene.world.RunFor(5s);
+    in_order ? scene.Stop(1) : scene.cluster.machine(1).Kill();
+    scene.world.RunFor(500ms);
+    scene.AskAndJudge();
+    scene.cluster.Start(1);
+    scene.runtime(0).SetClockError(0s);
+    scene.world.RunFor(5s);
+    EXPECT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid") << in_order;
+  }
 }
 
 TEST(AWriteAfterAStandstill, FindsNoKeyThatEndedInIt) {

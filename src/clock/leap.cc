@@ -1,0 +1,33 @@
+#include "clock/leap.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "clock/reading.h"
+
+namespace neap::clock {
+
+Instant Discount(std::span<const Leap> leaps, Instant time) {
+  for (const auto& [from, length] : leaps | std::views::reverse) {
+    if (time > from) time = std::max(from, time - length);
+  }
+  return time;
+}
+
+bool Leaps::Note(Uptime now, Instant wall) {
+  const Instant before = std::exchange(read, wall);
+  Duration step = (wall - before) - (now - std::exchange(read_at, now));
+  if (step >= kTolerance) {
+    steps.push_back({before, step});
+    return true;
+  }
+  if (step > -kTolerance || steps.empty()) return false;
+  while (step < Duration::zero() && !steps.empty()) {
+    step = steps.back().length += step;
+    if (step < kTolerance) steps.pop_back();
+  }
+  return true;
+}
+
+}  // namespace neap::clock
