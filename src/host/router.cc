@@ -286,6 +286,7 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
       if (batch.writes) NEAP_CO_TRY(caller->CheckPresent());
     }
 
+    const std::uint64_t epoch = route->record.config.epoch;
     const NodeName host = WhomToTry(route->record, replica, misses);
     Attempt attempt = co_await (
         host == context_.self ? RunHere(tenant, batch, out, started)
@@ -310,7 +311,8 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
       obstacle = std::move(redirect->obstacle);
     }
-    if (redirect->record && route->Learn(*redirect->record)) {
+    const bool told = redirect->record && route->Learn(*redirect->record);
+    if (told || route->record.config.epoch > epoch) {
       misses = 0;
       continue;
     }
