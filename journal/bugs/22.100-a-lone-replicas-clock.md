@@ -15,5 +15,6 @@ The tests of an only clock had used a lone replica among five machines. They now
 
 **What has no fix.** A lone replica that reaches no other host within 3 s, or whose last neighbour has [stopped in order](22.84-waiting-for-a-host-that-had-stopped.md), goes by its own clock and [any lead that it last heard](22.80-a-dead-neighbours-fast-clock.md). A pause leaves no trace in the machine that was paused.
 Refusing instead would stop every time to live on the survivor of two machines, and etcd tells its time only to the second. This is the promise's limit of an only clock that is wrong.
+A fast clock then expires keys early too. Seed 5206 of the random test, one in 300, showed that with one neighbour dead and the other paused for 3.5 s.
 
 **Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. `ShouldEndNoLockEarlyThoughNoOtherHostIsLeft` is expected to fail. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.
