@@ -79,7 +79,7 @@ Result<> Agreement::Check(const Cluster& cluster) {
     }
     for (const auto& [id, replica] : host->host->replicas().all()) {
       const replication::Store& store = replica->store();
-      if (!store.sound() || IsFalseStart(store)) continue;
+      if (!store.sound() || IsFalseStart(*host, store)) continue;
       NEAP_TRY(Check(*host, store));
     }
   }
@@ -88,11 +88,12 @@ Result<> Agreement::Check(const Cluster& cluster) {
 
 // Until its first commit, a copy of another database may be started again from a later one. The
 // replica that began it before keeps what it began with, until the primary reaches it.
-bool Agreement::IsFalseStart(const replication::Store& store) {
+bool Agreement::IsFalseStart(const Node& host, const replication::Store& store) {
   const catalog::Config& config = store.record().config;
   if (config.in_sync.empty()) return true;
   std::uint64_t& first = first_epochs_.try_emplace(store.id(), config.epoch).first->second;
   first = std::min(first, config.epoch);
+  if (std::ranges::count(config.in_sync, host.name()) > 0) return false;
   const replication::History& history = store.history();
   return history.committed() == history.base() && history.last().epoch < first;
 }

@@ -18,7 +18,7 @@ class Agreement {
  private:
   using Place = std::pair<DbId, LogIndex>;
 
-  [[nodiscard]] bool IsFalseStart(const replication::Store& store);
+  [[nodiscard]] bool IsFalseStart(const Node& host, const replication::Store& store);
   [[nodiscard]] Result<> Check(const Node& host, const replication::Store& store);
 
   std::map<DbId, std::uint64_t> first_epochs_;  // In which each had an in-sync set.
