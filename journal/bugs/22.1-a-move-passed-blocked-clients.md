@@ -12,6 +12,7 @@ So the rule of [20.5](20.5-blocked-clients-by-one-rule.md) holds later commands 
 That alone still lost one waiter in some moves of real hosts: its push was logged by the old primary, and the `DEL` by the new. So the last 0.5 s of replayed writes make keys ready too.
 
 **The cost.** In a new primary's first 0.5 s, a command on a collection that has been written in that time, or by those replayed writes, waits for the rest of it, or 0.2 s if it only reads. So does a flush or a scan of its family. That holds even if nobody was blocked. Commands on strings do not wait.
+That passes the 0.2 s that a move may pause writes for, so it is the open bug 22.170, and `test_a_move_pauses_writes_to_a_hash_only_briefly` is expected to fail. The fix stays, since a wrong null is worse.
 
 **What is left.** Clients that come back to a key that has been pushed to are served in the order that they come back, and not that in which they began to wait.
 A push that the old primary flushed before its waiter was served is not replayed, and so keeps no turn. Both are by the code, and have not been seen.

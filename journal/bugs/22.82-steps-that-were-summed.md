@@ -15,3 +15,5 @@
 **Why they were missed.** The simulation has no cluster on one machine, and each unit test had one step. The restart had been taken for the part that no program can fix.
 
 **Tests.** `AFastClockThatStandsStillUntilItIsRight.NorOnceEveryHostHasRestarted` and `NorIfItHadOnceBeenSetBack`; `OneMachine.TakesNoClaimBackForASecondStepForward`.
+
+**22.190, open.** A test of this fix set the clock back an hour and then right, and `purged_through` stayed an hour behind. The fix stays, since a false claim is worse. `OneMachine.ShouldClaimAPurgeOnceASlowClockIsPutRight` is expected to fail.

@@ -19,3 +19,5 @@ So does one that pipelines values which each take over 0.8 s to cross.
 **Why it was missed.** The tests of narrow links had only patient clients. The simulation and the audit send no value that takes so long to cross.
 
 **Tests.** `NarrowForwarding.AWriteWhoseClientHasClosedUndoesNoNewerOne` and `NorDoesOneWhoseClientsEndIsBehindMuchInput` in `host_test`.
+
+**22.191, open.** A test of this fix pipelined four `SET`s of 7 MiB at 60 Mbit/s, and three got `TRYAGAIN`. The fix stays, since a lost write is worse. `NarrowForwarding.ShouldTakeAPipelineOfLargeWritesFromAClientThatStays` is expected to fail.

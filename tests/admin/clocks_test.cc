@@ -725,6 +725,14 @@ TEST_F(OneMachine, TakesNoClaimBackForASecondStepForward) {
   EXPECT_EQ(rig.Show("acme").PurgedThrough(), shown);
 }
 
+TEST_F(OneMachine, ShouldClaimAPurgeOnceASlowClockIsPutRight) {
+  SetError(-1h);
+  rig.world().RunFor(5s);
+  DeleteAfterARewrite(0s);
+  const Instant shown = rig.Show("acme").PurgedThrough();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(shown, deleted_ - 1min) << "bug 22.190", "bug 22.190");
+}
+
 TEST_F(OneWrongClock, OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight) {
   KeepOneReplica();
   Rest();

@@ -1,4 +1,5 @@
 // Large batches and replies that are forwarded over links of 100 Mbit/s.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/host/tenant.h"
@@ -100,6 +101,16 @@ TEST_F(NarrowForwarding, NorDoesOneWhoseClientsEndIsBehindMuchInput) {
   ASSERT_EQ(cluster_.Do(1, {"SET", "k", "newer"}), "OK");
   world_.RunFor(15s);
   EXPECT_EQ(cluster_.Do(0, {"STRLEN", "k"}), "5");
+}
+
+TEST_F(NarrowForwarding, ShouldTakeAPipelineOfLargeWritesFromAClientThatStays) {
+  const std::string value = Noise(15 * kMiB);
+  cluster_.machine(1).network().conditions().narrow_bytes_per_s = 7.5e6;
+  Tenant client(cluster_, laptop_, 1);
+  for (int i = 0; i < 3; ++i) client.Send({"SET", "k", value});
+  std::string replies;
+  for (int i = 0; i < 3; ++i) replies += client.Receive();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replies, "OKOKOK") << "bug 22.191", "bug 22.191");
 }
 
 // It takes longer than a forwarder waits for a reply to begin.
