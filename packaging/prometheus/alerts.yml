@@ -26,14 +26,17 @@ groups:
           or neap:pool_booked:bytes_per_second{kind="periodic"} > scalar(neap:pool_periodic_floor:bytes_per_second)
           or label_replace(neap:pool_periodic_floor:bytes_per_second, "kind", "periodic", "", "")
 
+      - record: neap:worker_capacity:bytes_per_second
+        # On average over any office hours. One that has yet to measure itself is taken to be like the others.
+        expr: avg(neap_worker_capacity_bytes_per_second) / (max(neap_host_pool_crowding_ratio) or vector(1))
+
       - record: neap:pool_fullness:ratio
-        # A worker that has yet to measure itself is taken to be like the others.
         expr: >
           sum(neap:pool_load:bytes_per_second)
-          / (avg(neap_worker_capacity_bytes_per_second) * count(neap_worker_slots))
+          / (neap:worker_capacity:bytes_per_second * count(neap_worker_slots))
 
       - record: neap:pool_workers:steady
-        expr: ceil(1.2 * sum(neap:pool_load:bytes_per_second) / avg(neap_worker_capacity_bytes_per_second))
+        expr: ceil(1.2 * sum(neap:pool_load:bytes_per_second) / neap:worker_capacity:bytes_per_second)
 
       - record: neap:pool_workers:catch_up
         expr: >
@@ -42,7 +45,7 @@ groups:
                     + 1.5 * clamp_min(sum(neap:pool_load:bytes_per_second{kind="periodic"})
                                       - sum(neap_host_rewrite_load_bytes_per_second) - neap:pool_spared:bytes_per_second, 0))
              + (sum(neap:pool_load:bytes_per_second{kind!="periodic"}) or vector(0)))
-            / avg(neap_worker_capacity_bytes_per_second))
+            / neap:worker_capacity:bytes_per_second)
           > neap:pool_workers:steady or neap:pool_workers:steady
 
       # For an autoscaler. It is negative when there are workers to spare.

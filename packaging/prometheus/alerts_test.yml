@@ -226,6 +226,16 @@ tests:
       - {expr: 'sum(neap:pool_load:bytes_per_second)', eval_time: 15m, exp_samples: [{value: 1100}]}
       - {expr: 'sum(neap:pool_workers:to_add)', eval_time: 15m, exp_samples: [{value: 19}]}
 
+  - name: Office hours call for more workers
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_rewrite_load_bytes_per_second{instance="a"}', values: '1000x20'}
+      - {series: 'neap_host_pool_crowding_ratio{instance="a"}', values: '1x9 2x10'}
+      - {series: 'neap_worker_capacity_bytes_per_second{instance="c"}', values: '100x20'}
+    promql_expr_test:
+      - {expr: 'sum(neap:pool_workers:steady)', eval_time: 5m, exp_samples: [{value: 12}]}
+      - {expr: 'sum(neap:pool_workers:steady)', eval_time: 15m, exp_samples: [{value: 24}]}
+
   - name: The workers' books stand in for those of a host that restarts
     interval: 1m
     input_series:

@@ -282,7 +282,10 @@ static bool FollowSettings(engine::Shared& engines, const catalog::Directory& di
 Task<> Host::FollowDirectory() {
   while (true) {
     bool changed = false;
-    for (Volume& volume : volumes_.all()) changed |= FollowSettings(volume.engines, directory_);
+    for (Volume& volume : volumes_.all()) {
+      changed |= FollowSettings(volume.engines, directory_);
+      volume.pool.set_cap(volume.engines.worker_bytes_per_s);
+    }
     if (changed) replicas_.Reconsider();
     replicas_.context().links.Redial();
     co_await directory_.changed().Wait();

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "insight/schedule.h"
 #include "schedule/job_size.h"
 
 namespace neap::insight {
@@ -126,18 +127,25 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
                   pool.capped ? "raise `--worker-rate`" : "lengthen the interval", by_itself)};
 }
 
+bool Suffices(const PoolHealth& pool, double needed) {
+  return pool.capacity >= needed * pool.Pace() / pool.load.crowding;
+}
+
 std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::string_view cannot) {
   const std::optional<std::uint64_t> workers = pool.WorkersFor(needed);
-  if (!workers || *pool.capacity >= needed) return std::nullopt;
+  if (!workers || Suffices(pool, needed)) return std::nullopt;
   const std::uint64_t catch_up = *pool.WorkersFor(pool.load.CatchUpOnceCut());
   return Hindrance{
-      fmt::format("The pool has {}/s of work on average, and can do {}/s: too little to {}.",
-                  FormatSize(pool.load.Total()), FormatSize(*pool.capacity), cannot),
+      fmt::format("The pool has {}/s of work {}, and can do {}/s: too little to {}.",
+                  FormatSize(pool.load.Total() * pool.load.crowding),
+                  pool.office_hours ? "outside office hours" : "on average",
+                  FormatSize(*pool.capacity), cannot),
       fmt::format(
-          "Run {} workers like these instead of {}{}, {}or lengthen the interval.", *workers,
+          "Run {} workers like these instead of {}{}, {}{}or lengthen the interval.", *workers,
           pool.up,
           catch_up > *workers ? fmt::format(" ({} to catch up after an outage)", catch_up) : "",
-          pool.capped ? "raise `--worker-rate`, " : "")};
+          pool.capped ? "raise `--worker-rate`, " : "",
+          pool.office_hours ? "shorten the hours, " : "")};
 }
 
 std::optional<Hindrance> TooSmallForDeadlines(const PoolHealth& pool) {
@@ -150,12 +158,12 @@ double Load::Steady() const { return std::max(SteadyOnceCut(), least_speed); }
 
 double Load::CatchUp() const { return std::max(CatchUpOnceCut(), least_speed); }
 
-double Load::SteadyOnceCut() const { return kSteadyHeadroom * Total(); }
+double Load::SteadyOnceCut() const { return kSteadyHeadroom * crowding * Total(); }
 
 double Load::CatchUpOnceCut() const {
   const double by_writes = Total() - work.periodic;
   const double overdue = std::max(nominal, work.periodic) + (kGrowthInAnOutage * growth);
-  return std::max(SteadyOnceCut(), (kCatchUpHeadroom * overdue) + by_writes);
+  return std::max(SteadyOnceCut(), crowding * ((kCatchUpHeadroom * overdue) + by_writes));
 }
 
 std::string PoolHealth::WhyStopped() const {
@@ -174,6 +182,10 @@ PoolHealth AssessPool(const admin::Survey& survey) {
                   .paused = survey.settings.pool_paused,
                   .office_hours = survey.settings.office_hours.has_value(),
                   .load = LoadOf(survey)};
+  if (const std::optional<schedule::PoolClock> clock = ClockOf(survey.settings)) {
+    pool.load.crowding = clock->full_speed();
+    pool.in_hours = clock->Next(survey.taken).first <= survey.taken;
+  }
   double measured_capacity = 0;
   std::uint64_t measured_slots = 0;
   std::vector<double> speeds;
@@ -204,10 +216,25 @@ PoolHealth AssessPool(const admin::Survey& survey) {
   return pool;
 }
 
+std::optional<double> LeastFullness(const admin::Survey& survey, std::uint64_t cap) {
+  const PoolHealth pool = AssessPool(survey);
+  std::optional<double> each;
+  if (cap > 0) each = static_cast<double>(cap);
+  // Workers that a cap holds back have not shown what they could do.
+  if (pool.up > 0 && pool.capacity && !pool.capped) {
+    const double measured = *pool.capacity / static_cast<double>(pool.up);
+    each = std::min(measured, each.value_or(measured));
+  }
+  if (!each || pool.workers == 0) return std::nullopt;
+  return pool.load.Total() / (*each * static_cast<double>(pool.workers));
+}
+
 std::vector<Finding> CheckPoolSize(const admin::Survey& survey, const PoolHealth& pool) {
   std::vector<Finding> findings;
   if (const auto small = TooSmallForDeadlines(pool)) {
-    findings.push_back({Severity::kProblem, "pool", small->cause, small->cure});
+    const bool by_hours = pool.capacity >= kSteadyHeadroom * pool.load.Total();
+    findings.push_back(
+        {Severity::kProblem, by_hours ? "office_hours" : "pool", small->cause, small->cure});
   } else if (const auto tight =
                  TooSmall(pool, pool.load.CatchUpOnceCut(), "catch up after an outage")) {
     findings.push_back({Severity::kWarning, "pool", tight->cause, tight->cure});
@@ -273,16 +300,18 @@ Cost CostOf(const admin::SettingsChange& change, const admin::Survey& survey) {
   const double after = std::max(before + more_per_s, 0.0);
   Cost cost{
       fmt::format("The pool's load goes from {}/s to {}/s", FormatSize(before), FormatSize(after))};
-  const double capacity = pool.capacity.value_or(0);
+  const double needed = kSteadyHeadroom * pool.load.crowding * after;
+  // On average over the week.
+  const double capacity = pool.capacity.value_or(0) / pool.Pace();
   if (capacity > 0) {
     cost.text += fmt::format(": from {:.0f}% full to {:.0f}%", 100 * before / capacity,
                              100 * after / capacity);
-    cost.affordable = more_per_s <= 0 || kSteadyHeadroom * after <= capacity;
+    cost.affordable = more_per_s <= 0 || Suffices(pool, needed);
   }
   cost.text += ".";
   if (!cost.affordable)
-    cost.text += fmt::format(" That needs {} workers, and {} are up.",
-                             *pool.WorkersFor(kSteadyHeadroom * after), pool.up);
+    cost.text +=
+        fmt::format(" That needs {} workers, and {} are up.", *pool.WorkersFor(needed), pool.up);
   if (at_once >= 1) {
     cost.text += fmt::format(" About {} must be rewritten at once", FormatSize(at_once));
     if (capacity > after) {

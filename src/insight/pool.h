@@ -30,6 +30,8 @@ struct Load {
   // The lowest cap on a worker under which the largest slices are on time. It falls as they are
   // cut.
   double least_speed = 0;
+  // How many times faster than on average the work must be done, outside any office hours.
+  double crowding = 1;
 };
 
 // Of the workers that answered.
@@ -42,6 +44,8 @@ struct PoolHealth {
   std::uint64_t queued = 0;
   bool paused = false;
   bool office_hours = false;
+  // They are in force now, so the workers that are up say nothing of the rest of the day.
+  bool in_hours = false;
   // Input bytes a second, of all workers and of one job. Absent while no worker has a cap or has
   // done enough to tell.
   std::optional<double> capacity;
@@ -49,6 +53,8 @@ struct PoolHealth {
   bool capped = false;  // `--worker-rate` is what limits a job.
   Load load;
 
+  // How many times the average load the workers that are up now are held to.
+  [[nodiscard]] double Pace() const { return in_hours ? 1 : load.crowding; }
   // Why no rewrite can run, as a clause. Empty if they can.
   [[nodiscard]] std::string WhyStopped() const;
   // How many workers like these have that capacity, if their own is known.
@@ -56,6 +62,10 @@ struct PoolHealth {
 };
 
 [[nodiscard]] PoolHealth AssessPool(const admin::Survey& survey);
+
+// The least share of the pool that the average load would take, with every worker up and under
+// that cap, which is none if zero. Absent if nothing bounds the workers' speed.
+[[nodiscard]] std::optional<double> LeastFullness(const admin::Survey& survey, std::uint64_t cap);
 
 // Of a pool that runs: that it is too small, and that some database's jobs take too long.
 [[nodiscard]] std::vector<Finding> CheckPoolSize(const admin::Survey& survey,

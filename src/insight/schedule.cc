@@ -58,14 +58,6 @@ std::vector<Finding> CheckSchedule(const admin::Survey& survey, double fullness)
   const std::optional<schedule::PoolClock> clock = ClockOf(survey.settings);
   // In the hours, what the workers can do says nothing of the rest of the day.
   if (clock && clock->Next(survey.taken).first <= survey.taken) return {};
-  if (clock) fullness *= clock->full_speed();
-  if (clock && fullness > 1) {
-    return {{Severity::kProblem, "office_hours",
-             fmt::format("The pool is {}, so at other times it is {:.0f}% full.",
-                         Describe(clock->hours()), 100 * fullness),
-             fmt::format("Make it {:.1f} times as large, or shorten the hours.",
-                         std::ceil(10 * fullness) / 10)}};
-  }
   const std::optional<Finding> lumps = CheckLumps(survey, fullness);
   return lumps ? std::vector{*lumps} : std::vector<Finding>();
 }

@@ -27,6 +27,9 @@ class Client {
   // it has `waited` in vain for a gap between them, and not so long that they would be late.
   [[nodiscard]] bool WindDown(DbId db, Duration waited);
 
+  // Each worker's cap, which offers pass on. Zero means none.
+  void set_cap(std::uint64_t bytes_per_s) { commons_.cap = bytes_per_s; }
+
   [[nodiscard]] Spending spending() const { return commons_.ledger.Report(); }
 
  private:

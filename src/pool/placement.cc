@@ -149,6 +149,7 @@ Task<Result<std::unique_ptr<Placement::Try>>> Placement::Place() {
 Task<std::unique_ptr<Placement::Try>> Placement::Ask(std::unique_ptr<Line> line, bool may_wait,
                                                      std::optional<Duration> within) {
   Offer offer = offer_;
+  offer.cap = commons_.cap;
   offer.claim.due_in -= commons_.runtime.Now() - claimed_;
   offer.claim.may_wait = may_wait;
   offer.may_share = within && ++rescues_ > kChoosyRescues;

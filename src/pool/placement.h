@@ -21,6 +21,7 @@ struct Commons {
   // After a refusal, the next offers may well be refused too, so they go without their input.
   Uptime crowded_until{};
   std::size_t placements = 0;
+  std::optional<std::uint64_t> cap;
 };
 
 class Placement {

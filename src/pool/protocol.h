@@ -18,6 +18,7 @@ namespace neap::pool {
 // Host to worker. The reply comes when the job is refused or over, after all of its output.
 struct Offer {
   static constexpr rpc::Type kType = 31;
+  static constexpr std::size_t kFieldsInV4 = 6;
   static constexpr bool kAdvisory = true;
 
   struct File {
@@ -39,7 +40,8 @@ struct Offer {
   std::vector<std::vector<File>> slices;
   double least_bytes_per_s = 0;  // A worker that is slower refuses it.
   bool may_share = false;  // It is running elsewhere, and any slot that is fast enough will do.
-  std::optional<Reason> reason;  // For the worker's books.
+  std::optional<Reason> reason;      // For the worker's books.
+  std::optional<std::uint64_t> cap;  // `--worker-rate`, for one that has yet to read the catalog.
 };
 
 // The rest go from worker to host. Inputs are numbered from zero through all of the slices.

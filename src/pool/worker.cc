@@ -155,10 +155,15 @@ Worker::Worker(io::Runtime& runtime, io::Network& network, Options options)
       [this](rpc::Channel& channel, Offer offer) { return Serve(channel, std::move(offer)); });
   handlers_.On<GetStats>(
       [this](rpc::Channel&, GetStats) -> Task<Result<WorkerStats>> { co_return stats(); });
-  SetRate(options_.rate_bytes_per_s);
+  Cap(options_.rate_bytes_per_s);
 }
 
 void Worker::SetRate(std::uint64_t bytes_per_s) {
+  rate_given_ = true;
+  Cap(bytes_per_s);
+}
+
+void Worker::Cap(std::uint64_t bytes_per_s) {
   if (bytes_per_s != pacer_.rate()) speed_ = {};
   pacer_.SetRate(bytes_per_s);
   schedule::Admission::Limits limits = options_.limits;
@@ -175,6 +180,7 @@ Task<Result<>> Worker::Run() {
 }
 
 Task<Result<Offer::Reply>> Worker::Serve(rpc::Channel& channel, Offer offer) {
+  if (!rate_given_ && offer.cap && *offer.cap != pacer_.rate()) Cap(*offer.cap);
   Job job(*this, channel, offer);
   std::uint64_t bytes = 0;
   for (const auto& files : offer.slices) {

@@ -38,7 +38,8 @@ class Worker {
   // are returned to their hosts as failed.
   Task<> Drain(Duration limit);
 
-  // Caps the input bytes taken in each second, running jobs' too. Zero means no cap.
+  // Caps the input bytes taken in each second, running jobs' too. Zero means no cap. Until it has
+  // been given a rate, it goes by the cap that hosts pass on.
   void SetRate(std::uint64_t bytes_per_s);
   [[nodiscard]] WorkerStats stats() const;
 
@@ -47,6 +48,7 @@ class Worker {
 
   Task<Result<Offer::Reply>> Serve(rpc::Channel& channel, Offer offer);
   [[nodiscard]] std::optional<double> KnownSpeed() const;
+  void Cap(std::uint64_t bytes_per_s);
   void StartJobs();
 
   io::Runtime& runtime_;
@@ -57,6 +59,7 @@ class Worker {
   schedule::Adviser adviser_;
   Ledger ledger_{runtime_};
   Pacer pacer_;
+  bool rate_given_ = options_.rate_bytes_per_s > 0;
   Speed speed_;
   Uptime measured_{};
   WorkerStats stats_;

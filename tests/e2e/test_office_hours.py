@@ -44,3 +44,12 @@ def test_the_forecast_leaves_closed_hours_empty(cluster):
 
     wait_until(lambda: not asks_in_closed_hours())
     assert "closed" in cluster.run("forecast").stdout
+
+
+def test_hours_are_weighed_with_a_new_cap_and_with_a_worker_down(cluster):
+    fill(cluster.create("acme", "--interval", "2d"), 3000)
+    cluster.run("db", "purge", "acme", "--wait")
+    cluster.kill("worker-1")
+    hours = ("pool", "set", "--office-hours", "08:00-18:00", "--time-zone", "UTC", "--worker-rate")
+    assert "Add workers first" in refusal(*hours, 1, "--cluster", cluster.file)
+    cluster.run(*hours, "1MiB")

@@ -26,6 +26,11 @@ class PoolFigures : public testing::Test {
     EXPECT_THAT(DoctorOn("late").what, HasSubstr(why.what.substr(why.what.find(". "))));
     return why;
   }
+  void CloseForHalfTheDay(Duration from_now) {
+    const auto minute =
+        static_cast<std::uint32_t>((survey_.taken + from_now).time_since_epoch() % 24h / 1min);
+    survey_.settings.office_hours = {.from_minute = minute, .until_minute = (minute + 720) % 1440};
+  }
 
   admin::Survey survey_ = WellFleet(10, 20, 100);
   pool::Spending& spending_ = survey_.hosts[0].report->spending;
@@ -40,6 +45,44 @@ TEST_F(PoolFigures, TheLoadIsAllOfTheWork) {
   EXPECT_EQ(health.pool.WorkersFor(health.pool.load.CatchUp()), 36);
   EXPECT_EQ(DoctorOn("pool").severity, Severity::kProblem);
   EXPECT_THAT(WhyLate().remedy, HasSubstr("workers like these instead of 20 (36 to catch up"));
+}
+
+TEST_F(PoolFigures, OfficeHoursCrowdTheWorkIntoTheRestOfTheDay) {
+  const Load usual = AssessPool(survey_).load;
+  const admin::SettingsChange shorter{
+      .interval = Scale(survey_.databases[0].record.settings.interval, 0.9)};
+  ASSERT_TRUE(CostOf(shorter, survey_).affordable);
+  CloseForHalfTheDay(2h);
+
+  const Health health = Assess(survey_);
+  // Rewrites stop 40 minutes before the hours.
+  const double crowding = 24 / (12 - (40.0 / 60));
+  EXPECT_NEAR(health.pool.load.Steady() / usual.Steady(), crowding, 1e-6);
+  EXPECT_NEAR(health.pool.load.CatchUp() / usual.CatchUp(), crowding, 1e-6);
+  EXPECT_NEAR(*health.fullness(), 0.5 * crowding, 1e-6);
+  EXPECT_THAT(health.why_at_risk, HasSubstr("too small"));
+  EXPECT_THAT(DoctorOn("office_hours").remedy, HasSubstr("Run 26 workers"));
+  EXPECT_FALSE(CostOf(shorter, survey_).affordable);
+}
+
+TEST_F(PoolFigures, InOfficeHoursThePoolIsNotHeldToTheRestOfTheDay) {
+  const double usual = AssessPool(survey_).load.Steady();
+  CloseForHalfTheDay(22h);
+  const Health health = Assess(survey_);
+  EXPECT_GT(health.pool.load.Steady(), 2 * usual);
+  EXPECT_EQ(health.why_at_risk, "");
+  EXPECT_EQ(DoctorOn("office_hours").what, "");
+}
+
+TEST_F(PoolFigures, TheLeastFullnessCountsWorkersThatAreDownAndANewCap) {
+  const double each = *AssessPool(survey_).capacity / 20;
+  survey_.workers[0].stats = Fail(ErrorKind::kUnavailable, "down");
+  EXPECT_NEAR(*LeastFullness(survey_, 0), 0.5, 1e-6);
+  EXPECT_NEAR(*LeastFullness(survey_, static_cast<std::uint64_t>(2 * each)), 0.5, 1e-6);
+  for (admin::WorkerView& worker : survey_.workers)
+    worker.stats = Fail(ErrorKind::kUnavailable, "down");
+  EXPECT_NEAR(*LeastFullness(survey_, static_cast<std::uint64_t>(each / 2)), 1, 1e-3);
+  EXPECT_EQ(LeastFullness(survey_, 0), std::nullopt);
 }
 
 TEST_F(PoolFigures, EitherSetOfBooksStandsInForTheOther) {

@@ -338,6 +338,18 @@ TEST_F(PoolTest, KeepsToARateThatChanges) {
   EXPECT_EQ(Contents(Wait(*crawling, 1s)), slice.live);
 }
 
+TEST_F(PoolTest, GoesByTheCapInAnOfferUntilItIsGivenARate) {
+  Worker& worker = StartWorker(AddMachine());
+  const Slice slice = MakeSlice(30'000);
+  client_.set_cap(100'000);
+  const Duration start = world_.elapsed();
+  EXPECT_EQ(Contents(Do(slice.job)), slice.live);
+  EXPECT_NEAR(ToSeconds(world_.elapsed() - start), static_cast<double>(slice.input_bytes) / 1e5, 1);
+
+  worker.SetRate(0);
+  EXPECT_EQ(Contents(Wait(*Start(slice.job), 1s)), slice.live);
+}
+
 TEST_F(PoolTest, ADrainFinishesRunningJobsAndRefusesTheRest) {
   sim::Machine& machine = AddMachine();
   Worker& worker = StartWorker(machine, 100'000);

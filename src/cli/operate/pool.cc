@@ -94,11 +94,10 @@ Task<Result<std::optional<schedule::OfficeHours>>> HoursToSet(admin::Cluster& cl
   hours.time_zone = options.time_zone.value_or(hours.time_zone);
   hours.speed = options.speed;
   hours.day = options.day.value_or(hours.day);
-  const insight::Health health = insight::Assess(co_await admin::SurveyFleet(cluster));
-  // A new cap makes what was measured out of date.
-  const bool known = !options.worker_bytes_per_s && health.pool.up == health.pool.workers;
-  NEAP_CO_TRY(
-      co_await admin::CheckOfficeHours(cluster, hours, known ? health.fullness() : std::nullopt));
+  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  const std::optional<double> fullness = insight::LeastFullness(
+      survey, options.worker_bytes_per_s.value_or(survey.settings.worker_bytes_per_s));
+  NEAP_CO_TRY(co_await admin::CheckOfficeHours(cluster, hours, fullness));
   co_return hours;
 }
 

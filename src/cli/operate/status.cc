@@ -61,7 +61,8 @@ std::string PoolClause(const Health& health) {
   const insight::PoolHealth& pool = health.pool;
   const std::string need =
       health.measured()
-          ? fmt::format("its jobs need {}/s", AtLeast(health, FormatSize(pool.load.Total())))
+          ? fmt::format("{}its jobs need {}/s", pool.Pace() > 1 ? "outside office hours " : "",
+                        AtLeast(health, FormatSize(pool.load.Total() * pool.Pace())))
           : "its load is unknown";
   if (pool.up == 0) return "no worker is up; " + need;
   const std::string paused = pool.paused ? "paused; " : "";

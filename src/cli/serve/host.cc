@@ -156,7 +156,8 @@ class HostService final : public Service {
   Task<std::string> ReportMetrics() override {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
-    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), catalog_reachable_);
+    co_return HostMetrics(host_.Report(), census, host_.desk_counters(),
+                          host_.replicas().context().directory.settings(), catalog_reachable_);
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include "cli/serve/metrics.h"
 #include "cli/serve/spending_metrics.h"
+#include "insight/schedule.h"
 
 namespace neap::cli {
 namespace {
@@ -67,7 +68,11 @@ void AddDesks(Metrics& metrics, const redis::DeskCounters& desks) {
   metrics.Count("desk_commands", "Reads that those have answered themselves.", desks.commands);
 }
 
-void AddPool(Metrics& metrics, const host::HostReport& report) {
+void AddPool(Metrics& metrics, const host::HostReport& report,
+             const catalog::ClusterSettings& settings) {
+  const std::optional<schedule::PoolClock> clock = insight::ClockOf(settings);
+  metrics.Gauge("pool_crowding_ratio", "The pool's load outside office hours, over its average.",
+                clock ? clock->full_speed() : 1);
   metrics.Gauge("rewrite_load_bytes_per_second",
                 "The bytes of each database that it leads, over its interval.",
                 report.nominal_bytes_per_s);
@@ -130,13 +135,14 @@ void AddReplication(Metrics& metrics, const replication::Counters& counters) {
 }  // namespace
 
 std::string HostMetrics(const host::HostReport& report, const host::Census& census,
-                        const redis::DeskCounters& desks, bool catalog_reachable) {
+                        const redis::DeskCounters& desks, const catalog::ClusterSettings& settings,
+                        bool catalog_reachable) {
   Metrics metrics("neap_host_");
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
   AddCensus(metrics, census);
   AddDesks(metrics, desks);
-  AddPool(metrics, report);
+  AddPool(metrics, report, settings);
   AddTenants(metrics, report.tenants);
   AddEngines(metrics, report.engines);
   AddReplication(metrics, report.replication);

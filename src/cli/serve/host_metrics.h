@@ -8,6 +8,8 @@
 namespace neap::cli {
 
 [[nodiscard]] std::string HostMetrics(const host::HostReport& report, const host::Census& census,
-                                      const redis::DeskCounters& desks, bool catalog_reachable);
+                                      const redis::DeskCounters& desks,
+                                      const catalog::ClusterSettings& settings,
+                                      bool catalog_reachable);
 
 }  // namespace neap::cli

@@ -92,7 +92,7 @@ class WorkerService final : public Service {
 
   Task<> FollowRate() {
     while (true) {
-      worker_.SetRate(directory_.settings().worker_bytes_per_s);
+      if (directory_.ready()) worker_.SetRate(directory_.settings().worker_bytes_per_s);
       co_await directory_.changed().Wait();
     }
   }
