@@ -1,6 +1,6 @@
 # 22.21: the traces of short-lived collections fill a quota
 
-**Open.** It came with the fix of 11.102, so 0.4 does not have it. That fix stays, since a wrong null is worse than a refusal.
+It came with the fix of 11.102, so 0.4 does not have it.
 
 **Found by** a test of the engine, by a model that had not written it.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Each put of a collection that has under a minute to live leaves a hidden trace for two minutes (`engine/traces.h`). That is about 1 KB for each such collection a second, and the quota counts it.
 
-**Not yet tried.** Traces share their slices with members, so the manifest can't tell their bytes apart. Fewer bits in a trace's name would bound them, at the cost of more needless `TRYAGAIN`s.
+**Fix.** Traces are the last keys of the hidden family, so each file's index tells where they begin. Once the files reach the limit, `TraceWeight` looks that up, and the quota leaves the rest of each file out. So do `status` and `doctor`, from format 5.
 
-**Test.** `test_hashes_that_have_expired_do_not_fill_a_quota` is expected to fail.
+**What else was weighed.** Fewer bits in a trace's name would bound them, but give blocked clients needless `TRYAGAIN`s. A count of the traces that were logged is lost in a failover, and a key that is put again and again would raise the quota.
+
+**Cost.** The files can pass the quota by their traces, for two minutes. A new primary reports them only after its first write.
+
+**Test.** `TenantsLimits.TracesOfShortLivedCollectionsFillNoQuota`.

@@ -95,8 +95,8 @@ bool DatabaseView::Damaged() const {
 }
 
 DatabaseView::Quota DatabaseView::QuotaState() const {
-  const std::uint64_t limit = record.settings.max_bytes;
-  if (limit == 0 || engine() == nullptr) return Quota::kBelow;
+  if (record.settings.max_bytes == 0 || engine() == nullptr) return Quota::kBelow;
+  const std::uint64_t limit = record.settings.max_bytes + engine()->exempt_bytes;
   std::uint64_t file_bytes = 0;
   for (const engine::FamilyReport& family : engine()->families) file_bytes += family.bytes;
   if (file_bytes >= limit) return Quota::kRefusing;

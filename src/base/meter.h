@@ -65,6 +65,8 @@ class Meter {
   [[nodiscard]] virtual bool starved() const { return false; }
 
   virtual void Spend(std::size_t /*cost*/) {}
+  // What a limit on operations counts, however long that took.
+  virtual void NoteRead(std::size_t /*keys*/, std::size_t /*bytes*/) {}
   // What it has spent since it last began.
   [[nodiscard]] virtual std::size_t spent() const { return 0; }
   // ShouldRest says yes sooner. It is for work that loses nothing by being interrupted.

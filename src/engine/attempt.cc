@@ -88,6 +88,7 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   };
   if (meter_.MustRest()) co_await meter_.Rest();
   meter_.Spend(kGetCost + key.size());
+  meter_.NoteRead(1, key.size());
   if (!meter_.Take(sizeof(KeyRead))) co_return Meter::Starved();
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
@@ -167,6 +168,7 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
 
 // A flush or the cache may let go of a large value while the command that read it is resting.
 bool Attempt::PayForValue(std::size_t value_bytes) {
+  meter_.NoteRead(0, value_bytes);
   return value_bytes < kGradualBytes || held_value_.Resize(value_bytes).has_value();
 }
 
@@ -226,6 +228,7 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
     if (std::exchange(all_dead, false) && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
       NoteGap(view, std::string(entry.key));
     }
+    meter_.NoteRead(1, entry.key.size() + (contents == Contents::kKeys ? 0 : entry.value.size()));
     return visit(contents == Contents::kKeys ? table::Entry{entry.key, {}, entry.expiry} : entry);
   };
   Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);

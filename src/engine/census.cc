@@ -180,6 +180,7 @@ Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   }
   const std::size_t visits = kPageVisits - view.visits_left();
   meter.Spend(kOperationCost + view.memory_bytes() + (visits * kVisitCost));
+  meter.NoteRead(visits, 0);
   if (!pinned_ || meter.starved()) co_return visits;
 
   pinned_->total = total;

@@ -500,6 +500,7 @@ EngineReport Engine::Report() const {
   }
   parts_->agenda.Describe(report);
   ToTimesOfDay(report, context.manifest.schedule.setback);
+  report.exempt_bytes = parts_->quota.exempt_bytes();
   if (parts_->throttle.engaged()) report.why_slowed = parts_->throttle.Cause();
   if (const std::optional<NodeName> full = parts_->quota.FullDisk()) {
     report.why_slowed = fmt::format("{} is short of disk space", *full);

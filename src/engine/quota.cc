@@ -111,6 +111,7 @@ bool Quota::Limits(bool grows, std::size_t write_bytes) {
 }
 
 Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
+  if (context_.settings.max_bytes > 0 && AtLimit(0)) co_await traces_.Update();
   const Bytes writes = attempt.TakeWrites();
   const bool at_limit = AtLimit(writes.size());
   if (at_limit) {
@@ -170,7 +171,7 @@ void Quota::OnLogged(const QueueWork& work) {
 
 bool Quota::Reached() {
   const std::uint64_t limit = context_.settings.max_bytes;
-  if (limit == 0 || held_bytes() < limit) return false;
+  if (limit == 0 || held_bytes() < limit + exempt_bytes()) return false;
   if (memtables_.active()->memory_bytes() > limit / kFlushesPerQuota) flusher_.Request();
   return true;
 }
@@ -190,7 +191,7 @@ std::optional<NodeName> Quota::WithoutRoomFor(std::size_t write_bytes) const {
 
 bool Quota::AtLimit(std::size_t write_bytes) const {
   const std::uint64_t limit = context_.settings.max_bytes;
-  return (limit > 0 && tree_.size_bytes() >= limit) || WithoutRoomFor(write_bytes);
+  return (limit > 0 && tree_.size_bytes() >= limit + exempt_bytes()) || WithoutRoomFor(write_bytes);
 }
 
 std::uint64_t Quota::AllowanceBytes() const {
@@ -266,7 +267,7 @@ Failure Quota::Refusal() const {
   return Fail(ErrorKind::kInvalid,
               "{} {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",
-              kQuotaWords, tree_.size_bytes(), context_.settings.max_bytes);
+              kQuotaWords, tree_.size_bytes() - exempt_bytes(), context_.settings.max_bytes);
 }
 
 }  // namespace neap::engine

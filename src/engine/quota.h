@@ -7,6 +7,7 @@
 #include "engine/attempt.h"
 #include "engine/context.h"
 #include "engine/flusher.h"
+#include "engine/trace_weight.h"
 
 namespace neap::engine {
 
@@ -36,6 +37,8 @@ class Quota {
   // The host whose full disk refuses growth, or did a moment ago. Near its limit a disk goes to and
   // fro, and a report must not miss that.
   [[nodiscard]] std::optional<NodeName> FullDisk() const;
+  // What the limit leaves out of its files. They are weighed only once they reach it.
+  [[nodiscard]] std::uint64_t exempt_bytes() const { return traces_.bytes(); }
 
  private:
   // How much of the allowance a kind of write may use up.
@@ -66,6 +69,7 @@ class Quota {
   const Memtables& memtables_;
   const Tree& tree_;
   Flusher& flusher_;
+  TraceWeight traces_{context_, tree_};
   std::optional<std::uint64_t> least_held_bytes_;  // Since it came to the limit.
   std::uint64_t allowed_bytes_ = 0;                // Since the flush through `allowed_after_`.
   LogIndex allowed_after_ = 0;

@@ -42,7 +42,9 @@ struct EngineReport {
   Duration held_up{};
   std::uint64_t dead_bytes = 0;  // Of its files, from a sample.
   std::uint64_t largest_slice_bytes = 0;
+  std::uint64_t exempt_bytes = 0;  // Of its files, those that its quota leaves out.
 
+  static constexpr std::size_t kFieldsInV4 = 14;
   static constexpr bool kAdvisory = true;
 };
 

@@ -10,7 +10,6 @@
 namespace neap::engine {
 namespace {
 
-constexpr char kTraceMark = 't';
 constexpr Duration kTraceLife = 2 * kLongestTracedLife;
 
 table::Expiry Floor(Instant time) { return std::chrono::floor<std::chrono::milliseconds>(time); }

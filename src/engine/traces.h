@@ -16,6 +16,8 @@
 
 namespace neap::engine {
 
+// Their keys begin with this, and so are the last of the hidden family's.
+inline constexpr char kTraceMark = 't';
 // A client that has not looked for this long may have missed a push that left no trace.
 inline constexpr Duration kLongestTracedLife = 1min;
 

@@ -435,7 +435,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     if (batch.operations > 0 ||
         (served == replication::Served::kDone &&
          redis::RepliesBytes(std::string_view(out).substr(start)) > kFreeReplyBytes)) {
-      rations_.Settle(id, batch.operations, tab.estimate());
+      rations_.Settle(id, batch.operations, tab.usage());
     }
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);

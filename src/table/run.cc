@@ -152,6 +152,17 @@ Task<Result<std::optional<BlockSpan>>> Run::BlockAt(std::uint64_t offset) {
                       std::max((last ? section : line).extent.end(), offset + 1)};
 }
 
+Task<Result<std::optional<std::uint64_t>>> Run::OffsetOf(std::string key) {
+  if (!outline_.has_entries() || key > summary().last_key) co_return std::nullopt;
+  const auto line_in = [&key](const Index& page) -> const Child& {
+    return *std::ranges::lower_bound(page.children(), key, {}, &Child::last_key);
+  };
+  NEAP_CO_LET(const Ref<Index> root, co_await LoadPage<Index>(root_line_, root_slot_));
+  const Child& section = line_in(*root);
+  NEAP_CO_LET(const Ref<Index> index, co_await LoadPage<Index>(section, root->slot(section)));
+  co_return line_in(*index).extent.offset;
+}
+
 std::optional<Found> Run::Recall(const Child& line, Cache::Slot& slot, const Probe& probe) {
   if (const Ref<Rows> rows = slot.Peek<Rows>()) return Rows::Find(rows, probe);
   // One hot key must not hold a block of cold ones in the cache. It will come back as a row.

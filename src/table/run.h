@@ -63,6 +63,8 @@ class Run : public std::enable_shared_from_this<Run> {
   // The block that has the file's byte at `offset`, or whose index page does. Absent after the
   // last.
   Task<Result<std::optional<BlockSpan>>> BlockAt(std::uint64_t offset);
+  // Where in the file the first block begins that has `key` or a later one. Absent if none has.
+  Task<Result<std::optional<std::uint64_t>>> OffsetOf(std::string key);
 
  private:
   class Scanner;

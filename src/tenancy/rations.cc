@@ -7,8 +7,14 @@ namespace neap::tenancy {
 namespace {
 
 constexpr Duration kSweepEvery = 1min;
+constexpr Usage kOneOperation{.keys = 300, .read_bytes = 16 * kKiB, .written_bytes = 4 * kKiB};
 
 }  // namespace
+
+std::size_t Usage::Operations() const {
+  return std::max({keys / kOneOperation.keys, read_bytes / kOneOperation.read_bytes,
+                   written_bytes / kOneOperation.written_bytes});
+}
 
 Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
                                 Uptime now) {
@@ -27,8 +33,8 @@ Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t oper
   return wait;
 }
 
-void Rations::Settle(DbId db, std::uint32_t operations, std::size_t cost) {
-  const std::size_t worth = cost / kCostPerOperation;
+void Rations::Settle(DbId db, std::uint32_t operations, const Usage& usage) {
+  const std::size_t worth = usage.Operations();
   if (worth <= operations) return;
   const auto found = spent_.find(db);
   if (found == spent_.end()) return;

@@ -10,20 +10,26 @@
 
 namespace neap::tenancy {
 
+struct Usage {
+  // How many operations it is worth.
+  [[nodiscard]] std::size_t Operations() const;
+
+  std::size_t keys = 0;
+  std::size_t read_bytes = 0;
+  std::size_t written_bytes = 0;
+};
+
 class Rations {
  public:
   // A tenant may burst by this much of its rate, and then waits up to as long.
   static constexpr Duration kWindow = 500ms;
-  // That of reading 16 KiB, writing 4 KiB, or going through some 300 keys. A small SET takes a host
-  // about as long, all told.
-  static constexpr std::size_t kCostPerOperation = 16 * kKiB;
 
   // How long the operations must wait. Fails if that is too long. A `per_s` of 0 is no limit.
   [[nodiscard]] Result<Duration> Spend(DbId db, std::uint64_t per_s, std::uint32_t operations,
                                        Uptime now);
 
-  // Once the operations have run: spends whatever more their cost, as a Meter counts it, is worth.
-  void Settle(DbId db, std::uint32_t operations, std::size_t cost);
+  // Once the operations have run: spends whatever more their usage is worth.
+  void Settle(DbId db, std::uint32_t operations, const Usage& usage);
 
   [[nodiscard]] std::size_t size() const { return spent_.size(); }
 

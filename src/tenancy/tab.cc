@@ -60,15 +60,11 @@ Claim Tab::Keep(std::size_t bytes) {
 }
 
 void Tab::Begin() {
+  usage_ = {};
   used_bytes_ = 0;
   if (!std::exchange(awaited_memory_, false)) spoiled_ += spent();
   spent_before_ = pace_.spent();
   pace_.StartClock();
-}
-
-void Tab::Spend(std::size_t cost) {
-  estimate_ += cost;
-  pace_.Spend(cost);
 }
 
 Task<> Tab::Rest() {
@@ -84,6 +80,7 @@ Task<> Tab::Rest() {
 
 void Tab::Logged(std::size_t bytes) {
   Spend(kCostPerLoggedByte * bytes);
+  usage_.written_bytes += bytes;
   logged_.emplace(share_->uncommitted, bytes);
   Turns::Line& line = share_->line;
   if (crowded() && !rested_ && !line.resting()) right_of_way_.emplace(line);

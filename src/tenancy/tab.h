@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/meter.h"
+#include "tenancy/rations.h"
 #include "tenancy/shares.h"
 
 namespace neap::tenancy {
@@ -18,7 +19,11 @@ class Tab final : public Meter {
   void Give(std::size_t bytes) override { used_bytes_ -= bytes; }
   [[nodiscard]] bool starved() const override { return wanted_bytes_ > 0; }
 
-  void Spend(std::size_t cost) override;
+  void Spend(std::size_t cost) override { pace_.Spend(cost); }
+  void NoteRead(std::size_t keys, std::size_t bytes) override {
+    usage_.keys += keys;
+    usage_.read_bytes += bytes;
+  }
   [[nodiscard]] std::size_t spent() const override { return pace_.spent() - spent_before_; }
   [[nodiscard]] bool MustRest() override { return pace_.Exceeds(Turns::kLoneSlice); }
   [[nodiscard]] bool ShouldRest() override { return pace_.Exceeds(Turns::kSharedSlice); }
@@ -33,8 +38,8 @@ class Tab final : public Meter {
   Task<> AwaitCommits() override;
 
   [[nodiscard]] Account& account() const { return *share_->account; }
-  // What all its tries were estimated to cost. Unlike spent(), a busy machine does not raise it.
-  [[nodiscard]] std::size_t estimate() const { return estimate_; }
+  // Since it last began.
+  [[nodiscard]] const Usage& usage() const { return usage_; }
   // How long it has worked, without its waits, or the tries that others' writes spoiled.
   [[nodiscard]] std::chrono::nanoseconds worked() const { return (pace_.spent() - spoiled_) * 1ns; }
   // Whether it has needed more memory than its tenant can ever have on this host.
@@ -55,7 +60,7 @@ class Tab final : public Meter {
   std::size_t spent_before_ = 0;
   std::size_t spoiled_ = 0;
   bool awaited_memory_ = false;  // Since it last began.
-  std::size_t estimate_ = 0;
+  Usage usage_;
   bool rested_ = false;
   std::optional<Window::Place> logged_;
   std::optional<Turns::RightOfWay> right_of_way_;

@@ -54,28 +54,6 @@ def test_overwrites_take_at_most_twice_the_live_data_on_disk(start_cluster):
             assert taken <= 2 * len(keys) * len(value)
 
 
-@pytest.mark.xfail(reason="bug 22.21: the traces of short-lived collections count toward a quota",
-                   strict=False)
-def test_hashes_that_have_expired_do_not_fill_a_quota(cluster):
-    client = cluster.create("acme", "--max-bytes", "128KiB")
-    for first in range(0, 40_000, 100):
-        block = client.pipeline()
-        for key in range(first, first + 100):
-            block.hincrby(key, "n").pexpire(key, 100)
-        block.execute()
-        time.sleep(0.05)
-
-
-@pytest.mark.xfail(reason="bug 22.5: a lookup counts for ten keys", strict=True,
-                   raises=AssertionError)
-def test_an_mget_of_under_300_small_values_counts_as_one_operation(cluster):
-    client = cluster.create("acme", "--max-ops", 20)
-    began = time.monotonic()
-    for _ in range(20):
-        client.mget(range(250))
-    assert time.monotonic() - began < 3
-
-
 @pytest.mark.xfail(reason="bug 22.170: a new primary keeps a turn for clients that never blocked",
                    strict=False)
 def test_a_move_pauses_writes_to_a_hash_only_briefly(cluster):

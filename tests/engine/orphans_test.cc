@@ -246,5 +246,33 @@ TEST(SearchForOrphans, IsKeptShortEnoughForTheDeadline) {
                                      testing::Lt(kShortInterval + kShortInterval / 20 + 5s)));
 }
 
+// Each of its transactions is slow, and is run again since the others have changed its key.
+Task<> Contend(Rig& rig, const Stored& db) {
+  const auto body = [&](Transaction& transaction) -> Task<Result<>> {
+    NEAP_CO_TRY(co_await transaction.Get(0, "hot"));
+    co_await io::Sleep(rig.host().runtime(), 150ms);
+    transaction.Put(0, "hot", "value", {});
+    co_return {};
+  };
+  while (true) EXPECT_TRUE(co_await rig.Serve(db, {.writes = true}, body));
+}
+
+TEST(ManyOrphans, ArePurgedOnTimeBesideTransactionsThatTakeTurns) {
+  Rig rig{{.memory = {.flush_bytes = 16 * kMiB}}};
+  Stored& db = rig.Create({.interval = kInterval, .compression = Compression::kNone});
+  ASSERT_TRUE(rig.Write(db, [&](Transaction& transaction) {
+    for (std::uint64_t number = 1; number <= 10'000; ++number) {
+      const CollectionId id{number};
+      const FamilyIndex hidden = transaction.hidden_family();
+      transaction.Put(hidden, PrefixOf(id), Encode(Owner{0, std::to_string(number)}), {});
+      transaction.Put(hidden, PrefixOf(id) + "m", "secret-member", {});
+    }
+  }));
+  Scope tenants;
+  for (int i = 0; i < 12; ++i) tenants.Spawn(Contend(rig, db));
+  rig.world.RunFor(kInterval + kInterval / 20 + 5s);
+  EXPECT_THAT(rig.host().disk().Search("secret-member"), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace neap::engine

@@ -19,9 +19,9 @@ TEST(Rations, ABurstGoesAtOnceAndTheNextWaitsAndTheRestIsRefused) {
 TEST(Rations, LargeValuesCountAsManyOperations) {
   Rations rations;
   ASSERT_TRUE(rations.Spend(kDb, 100, 50, kStart));
-  rations.Settle(kDb, 50, 50 * kKiB);
+  rations.Settle(kDb, 50, {.read_bytes = 50 * kKiB});
   EXPECT_EQ(rations.Spend(kDb, 100, 1, kStart).value(), 0s);
-  rations.Settle(kDb, 1, 25 * Rations::kCostPerOperation);
+  rations.Settle(kDb, 1, {.read_bytes = 400 * kKiB});
   EXPECT_EQ(rations.Spend(kDb, 100, 1, kStart).value(), 250ms);
 }
 
