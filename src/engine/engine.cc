@@ -66,16 +66,17 @@ void ToTimesOfDay(EngineReport& report, const clock::Setback& setback) {
   }
 }
 
-// A transaction's hold on Parts::writers.
+// A transaction's hold on Parts::writers. Upkeep goes first, since a purge may be waiting for it.
 class Turn {
  public:
-  explicit Turn(Context& context) : context_(context) {}
+  Turn(Context& context, bool upkeep)
+      : context_(context), due_(upkeep ? Uptime::min() : Uptime::max()) {}
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
   ~Turn() { Give(); }
 
   [[nodiscard]] bool held() const { return permit_ != nullptr; }
-  Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(); }
+  Task<> Take(Semaphore& writers) { permit_ = co_await writers.Acquire(due_); }
   // For a run at that time.
   void HoldOff(Hold hold, Instant time) {
     NEAP_CHECK(held() == (hold != Hold::kNobody));
@@ -92,6 +93,7 @@ class Turn {
 
  private:
   Context& context_;
+  Uptime due_;
   Semaphore::Permit permit_;
 };
 
@@ -239,7 +241,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
 
   using enum Verdict::Step;
-  Turn turn(context);
+  Turn turn(context, intent.upkeep);
   Duration doubted{};
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,

@@ -13,6 +13,8 @@ namespace {
 
 // Writers wait for a transaction that is run again, so each is short.
 constexpr std::size_t kIdsAtOnce = 16;
+// Deleting may wait for a tenant's slow transaction. What it reads has just been cached.
+constexpr std::size_t kDeletedAtOnce = 512;
 constexpr std::size_t kVisitsAtOnce = 256;
 constexpr std::size_t kVisitCost = kOperationCost / 8;
 
@@ -63,11 +65,12 @@ Task<Result<Instant>> Orphans::ReapUnflushed() {
 }
 
 Task<Result<>> Orphans::JudgeAll(IdWalk walk) {
-  for (Ids ids;;) {
+  for (Ids ids, ended;;) {
     NEAP_CO_LET(const std::optional<CollectionId> id, co_await walk.Next());
-    if (!id) co_return co_await Judge(std::move(ids));
-    ids.insert(*id);
-    if (ids.size() == kIdsAtOnce) NEAP_CO_TRY(co_await Judge(std::exchange(ids, {})));
+    if (id) ids.insert(*id);
+    if (!id || ids.size() == kIdsAtOnce) NEAP_CO_TRY(co_await Judge(std::exchange(ids, {}), ended));
+    if (!id) co_return co_await Delete(std::move(ended));
+    if (ended.size() >= kDeletedAtOnce) NEAP_CO_TRY(co_await Delete(std::exchange(ended, {})));
   }
 }
 
@@ -104,7 +107,7 @@ IdWalk Orphans::Walk(const KeyRange& range) {
   return {range, std::bind_front(&Orphans::ScanMembers, this)};
 }
 
-Task<Result<>> Orphans::Judge(Ids ids) {
+Task<Result<>> Orphans::Judge(Ids ids, Ids& ended) {
   if (ids.empty()) co_return {};
   Ids unknown;
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
@@ -112,9 +115,7 @@ Task<Result<>> Orphans::Judge(Ids ids) {
     for (const CollectionId id : ids) {
       NEAP_CO_LET(const std::optional<Expiry> end, co_await EndOf(transaction, id));
       if (!end) unknown.insert(id);
-      if (end != Expiry::min()) continue;
-      Rare<"engine: orphans were deleted">();
-      transaction.DeleteRange(transaction.hidden_family(), MembersOf(id));
+      if (end == Expiry::min()) ended.insert(id);
     }
     co_return {};
   }));
@@ -124,6 +125,20 @@ Task<Result<>> Orphans::Judge(Ids ids) {
     NEAP_CO_LET(const std::optional<CollectionId> left, co_await members.Next());
     if (left) ownerless_.insert(id);
   }
+  co_return {};
+}
+
+Task<Result<>> Orphans::Delete(Ids ended) {
+  if (ended.empty()) co_return {};
+  NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+    for (const CollectionId id : ended) {
+      NEAP_CO_LET(const std::optional<Expiry> end, co_await EndOf(transaction, id));
+      if (end != Expiry::min()) continue;
+      Rare<"engine: orphans were deleted">();
+      transaction.DeleteRange(transaction.hidden_family(), MembersOf(id));
+    }
+    co_return {};
+  }));
   co_return {};
 }
 

@@ -49,8 +49,9 @@ class Orphans {
   // Returns when its search began, which is after the call.
   Task<Result<Instant>> ReapUnflushed();
   Task<Result<>> JudgeAll(IdWalk walk);
-  // In one transaction.
-  Task<Result<>> Judge(Ids ids);
+  // Adds those that have ended to `ended`. It only reads, so it waits for no writer.
+  Task<Result<>> Judge(Ids ids, Ids& ended);
+  Task<Result<>> Delete(Ids ended);
   // Absent if the id has no first entry.
   Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
   [[nodiscard]] IdWalk Walk(const KeyRange& range);
