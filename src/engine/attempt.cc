@@ -138,7 +138,7 @@ Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::
 }
 
 Task<Result<bool>> Attempt::MayHaveMissed(FamilyIndex family, std::string_view key, Instant since) {
-  if (sleepers_.lines().Find(since) != nullptr) co_return false;
+  if (sleepers_.HasKeptPlaces(since)) co_return false;
   NEAP_CO_LET(const std::optional<Value> value, co_await Get(family, key));
   co_return !value;
 }
@@ -515,7 +515,7 @@ Task<> Attempt::AwaitTurn(FamilyIndex family, std::string_view key, Instant sinc
   const auto obstacle = [&] { return sleepers_.lines().AheadOf(place); };
   const Lines::Client* const client = sleepers_.lines().Find(since);
   if (barged_ || client == nullptr || !sleepers_.lines().IsReady(place.key)) co_return;
-  const Duration most = client->role == Role::kConsumer ? kConsumersPrecedence : kPrecedence;
+  const Duration most = sleepers_.PrecedenceAmong(client->role);
   // It must not keep others waiting at one key while it waits for them at the next.
   if (const auto last = std::exchange(looking_at_, place)) {
     if (Outdated()) co_return;

@@ -110,7 +110,7 @@ struct Engine::Parts {
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
-  Result<LogIndex> Log(Attempt& attempt, Fence* fence);
+  Result<LogIndex> Log(Attempt& attempt, const Intent& intent);
   LogIndex Append(Attempt& attempt);
   LogIndex LastToAwait(const Attempt& attempt);
   void Absorb(LogIndex index, Instant time, Bytes writes);
@@ -155,6 +155,14 @@ Engine::~Engine() = default;
 
 void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(writes); }
 
+void Engine::TakeUpLines(LinesCopy& copy) {
+  const bool first = parts_->context.journal.last().epoch <= 1 && !parts_->sleepers.has_waiters();
+  if (first) copy.SetClient(Lines::kAbsentees, nullptr);
+  parts_->sleepers.TakeUp(copy);
+}
+
+void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
+
 std::shared_ptr<Memtable> Engine::NewMemtable() const { return parts_->memtables.NewMemtable(); }
 
 void Engine::Adopt(Memtable&& replayed) {
@@ -177,9 +185,6 @@ void Engine::Start() {
   parts_->agenda.Start();
   parts_->drainer.Wake();
   parts_->dead_space.Start();
-  if (context.journal.last().epoch > 1 || parts_->sleepers.has_waiters()) {
-    parts_->sleepers.ExpectAbsentees();
-  }
 }
 
 void Engine::OnEdit(const Edit& edit) {
@@ -307,7 +312,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_await io::Sleep(context.shared.runtime, *doubt);
       continue;
     }
-    if (verdict.step == kLog) co_return Log(attempt, intent.fence);
+    if (verdict.step == kLog) co_return Log(attempt, intent);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
     Rare<"engine: transaction run again">();
@@ -356,7 +361,8 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
          (context.exclusive_since && attempt.last_expired() > ToExpiry(*context.exclusive_since));
 }
 
-Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
+Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
+  Fence* const fence = intent.fence;
   NEAP_TRY(attempt.CheckAlive());
   if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
@@ -366,7 +372,10 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, Fence* fence) {
   }
   attempt.TakeEffect();
   const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);
-  if (attempt.visit()) sleepers.OnVisit(*attempt.visit());
+  if (std::optional<Sleepers::Visit> visit = attempt.visit()) {
+    if (visit->waits_on) visit->waits_on->at_primary = !intent.forwarded;
+    sleepers.OnVisit(*visit);
+  }
   return awaited;
 }
 

@@ -22,6 +22,7 @@
 
 namespace neap::engine {
 
+class LinesCopy;
 class Memtable;
 
 // Has the last word on a transaction's writes, at the moment that they would be logged.
@@ -44,6 +45,7 @@ struct Intent {
   bool upkeep = false;         // It is no tenant's, and neither a quota nor a full disk refuses it.
   std::size_t size_bytes = 0;  // Of the request. It is known by this if it is sent again.
   TimeCheck* time_check = nullptr;
+  bool forwarded = false;  // Its client is connected to another host.
 };
 
 // One moment of a database, all of it in files.
@@ -69,8 +71,12 @@ class Engine {
   // `flushed_index` to a new memtable, on any thread, and have that adopted.
   [[nodiscard]] std::shared_ptr<Memtable> NewMemtable() const;
   void Adopt(Memtable&& replayed);
-  // For each of those entries that put a collection within kPrecedence of the last, in order.
+  // Unless the copy of the lines is complete: for each of those entries that put a collection
+  // within kPrecedence of the last, in order.
   void InheritTurns(std::string_view writes);
+  // As it begins or goes on to serve, and before it turns requests away. See engine/sleepers.h.
+  void TakeUpLines(LinesCopy& copy);
+  void PutDownLines();
   // Comes after Adopt. The database is back in service: flushes and jobs may begin.
   void Start();
   // Right after each Apply to the manifest, before Start too.

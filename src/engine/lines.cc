@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "engine/lines_copy.h"
 
 namespace neap::engine {
 namespace {
@@ -88,14 +89,28 @@ bool Lines::WouldMakeReady(const Write& write, KeyHash key) const {
   });
 }
 
-void Lines::OnWrite(const Write& write, KeyHash key) {
-  if (Concerns(write, Role::kTaker) && clients_.contains(kAbsentees) &&
-      standing_.emplace(key, Role::kTaker, kAbsentees).second) {
+void Lines::PlaceAbsentees(KeyHash key) {
+  if (clients_.contains(kAbsentees) && standing_.emplace(key, Role::kTaker, kAbsentees).second) {
     clients_.at(kAbsentees).keys.push_back(key);
   }
+}
+
+void Lines::InheritReady(KeyHash key, const Turn& turn) {
+  PlaceAbsentees(key);
+  entries_ = std::max(entries_, turn.entry);
+  Ready& ready = ready_[key];
+  ready.turn = turn;
+  ready.turn.logged = Uptime::min();
+  for (const Role role : kRoles) ready.roles[role] = {};
+  for (const Role role : kRoles) Advance(key, role);
+}
+
+void Lines::OnWrite(const Write& write, KeyHash key) {
+  if (Concerns(write, Role::kTaker)) PlaceAbsentees(key);
   if (!IsReady(key)) {
     if (!WouldMakeReady(write, key)) return;
     ready_[key].turn = next_turn_;
+    if (copy_ != nullptr) copy_->SetReady(key, &next_turn_);
     ++next_turn_.write;
   }
   Ready& ready = ready_.at(key);
@@ -129,7 +144,9 @@ void Lines::Advance(KeyHash key, Role role) {
       line->second.next = next.front();
     }
   }
-  if (roles.empty()) ready_.erase(ready);
+  if (!roles.empty()) return;
+  ready_.erase(ready);
+  if (copy_ != nullptr) copy_->SetReady(key, nullptr);
 }
 
 const Lines::Client* Lines::Find(Instant since) const {

@@ -35,12 +35,17 @@ template <class Keys>
 }
 [[nodiscard]] FamilyIndex FamilyOf(KeyHash key);
 
+class LinesCopy;
+
 class Lines {
  public:
   struct Client {
     std::vector<KeyHash> keys;
     Role role = Role::kTaker;
     std::optional<KeyHash> destination;
+    bool at_primary = false;  // It is connected to the primary's own host.
+
+    bool operator==(const Client&) const = default;
   };
   // A client's place at a key. A client is known by its Vigil::since.
   struct Place {
@@ -49,10 +54,26 @@ class Lines {
 
     auto operator<=>(const Place&) const = default;
   };
+  // When a ready key is served.
+  struct Turn {
+    [[nodiscard]] bool operator<(const Turn& other) const;
+    bool operator==(const Turn&) const = default;
 
-  // A taker that stands for the last primary's clients, which have yet to come back. Their keys are
-  // not known, so it joins with none, and is then last in line wherever a collection is put.
+    // Of the command that made it ready, by itself or through clients that moved elements on.
+    std::uint64_t entry = 0;
+    Uptime logged;
+    std::size_t write = 0;
+    std::vector<Instant> movers;
+  };
+
+  // A taker that stands for the last primary's clients, if the next was not told of them. It joins
+  // with no keys, and is then last in line wherever a collection is put.
   static constexpr Instant kAbsentees = Instant::max() - 1us;
+
+  // Each key that becomes ready, or is so no more, is noted there. It may be null.
+  void set_copy(LinesCopy* copy) { copy_ = copy; }
+  // A key that was ready at the last primary. All that stand there have yet to look.
+  void InheritReady(KeyHash key, const Turn& turn);
 
   // It has just looked at all of its keys.
   void Join(Instant since, const Client& client);
@@ -88,16 +109,6 @@ class Lines {
   [[nodiscard]] std::optional<Place> AheadOf(Place place) const;
 
  private:
-  // When a ready key is served.
-  struct Turn {
-    [[nodiscard]] bool operator<(const Turn& other) const;
-
-    // Of the command that made it ready, by itself or through clients that moved elements on.
-    std::uint64_t entry = 0;
-    Uptime logged;
-    std::size_t write = 0;
-    std::vector<Instant> movers;
-  };
   // How far the line of one role has got.
   struct Progress {
     Instant next = Instant::min();  // The first client that has yet to look.
@@ -116,6 +127,7 @@ class Lines {
   [[nodiscard]] std::optional<Instant> FirstFrom(KeyHash key, Role role, Instant since) const;
   [[nodiscard]] bool HasYetToLook(KeyHash key, Role role, Instant since) const;
   [[nodiscard]] bool IsDestination(KeyHash key) const;
+  void PlaceAbsentees(KeyHash key);
   void Advance(KeyHash key, Role role);
   // A ready key that `matters`: one of these, or one from which elements may be moved to them.
   [[nodiscard]] std::optional<Place> FindFeeding(
@@ -129,6 +141,7 @@ class Lines {
   std::map<KeyHash, Ready> ready_;
   std::uint64_t entries_ = 0;
   Turn next_turn_;
+  LinesCopy* copy_ = nullptr;
 };
 
 }  // namespace neap::engine

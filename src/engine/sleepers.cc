@@ -15,6 +15,9 @@ constexpr Duration kStandby = 10ms;
 // What was of no use to one taker is seldom of use to the next, so this many then look at once.
 constexpr std::size_t kTakersAtOnce = 16;
 
+// Clients that a handover has turned away are asking for the next primary before it serves.
+constexpr Duration kReturnAfterHandover = 150ms;
+
 constexpr Duration kSweepPause = kPrecedence / 10;
 // A sweep that has taken away this many places lets the host's other work in.
 constexpr std::size_t kPlacesSweptAtOnce = 4096;
@@ -59,17 +62,45 @@ struct Sleepers::Sleeper {
   io::Timer timer;
 };
 
-void Sleepers::JoinAbsentees() {
-  if (lines_.Find(Lines::kAbsentees) == nullptr) lines_.Join(Lines::kAbsentees, {});
+Instant Sleepers::NewWait(Instant now) {
+  // Before format 5 it is also a wait's only date.
+  const bool keeps_order = !lines_.empty() && runtime_.format() >= Format::kV5;
+  if (last_wait_ > now + 1s && !keeps_order) last_wait_ = {};
+  return last_wait_ = std::max(now, last_wait_ + 1us);
 }
 
-void Sleepers::ExpectAbsentees() {
-  JoinAbsentees();
-  ExpectBack(Lines::kAbsentees);
+void Sleepers::TakeUp(LinesCopy& copy) {
+  if (std::exchange(copy_, &copy) != nullptr) return;
+  lines_.set_copy(copy_);
+  for (const auto& [since, client] : std::map(copy.clients())) {
+    if (since != Lines::kAbsentees) last_wait_ = std::max(last_wait_, since);
+    // Their host has died, or has been silent for longer than a turn is kept.
+    if (client.at_primary && !copy.resigned()) {
+      copy.SetClient(since, nullptr);
+      continue;
+    }
+    if (lines_.Find(since) == nullptr) {
+      lines_.Join(since, client);
+      taken_up_.insert(since);
+    }
+    ExpectBack(since);
+  }
+  if (!copy.complete() && copy.resigned()) {
+    awake_[Lines::kAbsentees] = runtime_.Now() - (kPrecedence - kReturnAfterHandover);
+  }
+  const std::map<KeyHash, Lines::Turn> ready = copy.ready();
+  for (const auto& [key, turn] : ready) lines_.InheritReady(key, turn);
+  for (const auto& [key, turn] : ready) WakeAt(key);
+}
+
+void Sleepers::PutDown() {
+  if (copy_ != nullptr) copy_->OnResigned();
+  copy_ = nullptr;
+  lines_.set_copy(nullptr);
 }
 
 void Sleepers::Inherit(std::string_view writes) {
-  JoinAbsentees();
+  if (lines_.Find(Lines::kAbsentees) == nullptr) lines_.Join(Lines::kAbsentees, {});
   lines_.BeginEntry(std::nullopt, Uptime::min());
   while (!writes.empty()) {
     const Write write = TakeWrite(writes);
@@ -88,7 +119,9 @@ Task<> Sleepers::Await(const Vigil& vigil) {
     return client->role != Role::kTaker ||
            lines_.YetToLook(client->keys[index], Role::kTaker, 1).front() == since;
   };
-  if (std::ranges::any_of(ready, has_turn)) co_return ExpectBack(since);
+  if (ready.empty() ? taken_up_.contains(since) : std::ranges::any_of(ready, has_turn)) {
+    co_return ExpectBack(since);
+  }
 
   Wake(vigils_, AnyPlaceOf(since));  // Its host has given that one up.
   awake_.erase(since);
@@ -162,13 +195,17 @@ void Sleepers::OnWrites(const Bytes& logged) {
   }
   for (const KeyHash key : awaited) {
     lines_.EndWrites(key);
-    for (const Role role : {Role::kConsumer, Role::kReader}) {
-      for (const Instant since : lines_.YetToLook(key, role, SIZE_MAX)) {
-        Wake(vigils_, AnyPlaceOf(since));
-      }
-    }
-    Review(key, 1);
+    WakeAt(key);
   }
+}
+
+void Sleepers::WakeAt(KeyHash key) {
+  for (const Role role : {Role::kConsumer, Role::kReader}) {
+    for (const Instant since : lines_.YetToLook(key, role, SIZE_MAX)) {
+      Wake(vigils_, AnyPlaceOf(since));
+    }
+  }
+  Review(key, 1);
 }
 
 void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {
@@ -198,6 +235,8 @@ void Sleepers::OnVisit(const Visit& visit) {
   }
   lines_.Leave(visit.since);
   awake_.erase(visit.since);
+  taken_up_.erase(visit.since);
+  if (copy_ != nullptr) copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);
   // A forwarded vigil goes on though its client has hung up.
   Wake(vigils_, AnyPlaceOf(visit.since));
   if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on);

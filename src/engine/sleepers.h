@@ -8,11 +8,12 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
 #include "base/sync.h"
-#include "engine/lines.h"
+#include "engine/lines_copy.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
@@ -44,14 +45,15 @@ class Sleepers {
 
   explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime) {}
 
-  // Each is later than the last, so that it names one client.
-  [[nodiscard]] Instant NewWait(Instant now) {
-    if (last_wait_ > now + 1s) last_wait_ = {};  // The clock has been set back.
-    return last_wait_ = std::max(now, last_wait_ + 1us);
-  }
-  // For a new primary. It keeps a turn for the last one's clients, which lapses like any other.
-  void ExpectAbsentees();
-  // Before that: some of the last one's final writes, which they may not have been served.
+  // Each is later than the last, so that it names one client, and is its place in the order. So it
+  // may be well after `now`, if the clock has been set back while clients waited.
+  [[nodiscard]] Instant NewWait(Instant now);
+  // Gives the copy's clients their places, which lapse like any others, and keeps it up to date.
+  void TakeUp(LinesCopy& copy);
+  // The copy stays as it is from now, so that clients that are turned away keep their places there.
+  void PutDown();
+  // Before TakeUp, if the copy is not complete: some of the last primary's final writes, which its
+  // clients may not have been served.
   void Inherit(std::string_view writes);
   // For a blocked client. It returns at once unless that has a place, and has seen every put.
   Task<> Await(const Vigil& vigil);
@@ -74,6 +76,14 @@ class Sleepers {
 
   [[nodiscard]] const Lines& lines() const { return lines_; }
   [[nodiscard]] bool has_waiters() const { return !lines_.empty() || !expected_pushes_.empty(); }
+  // Whether that client has had its places here ever since its last try.
+  [[nodiscard]] bool HasKeptPlaces(Instant since) const {
+    return lines_.Find(since) != nullptr && !taken_up_.contains(since);
+  }
+  // How long such a client waits for those before it, which may have yet to find this primary.
+  [[nodiscard]] Duration PrecedenceAmong(Role role) const {
+    return role == Role::kConsumer && taken_up_.empty() ? kConsumersPrecedence : kPrecedence;
+  }
   [[nodiscard]] bool ExpectsPush(KeyHash key) const { return expected_pushes_.contains(key); }
   // What was last put there, if it expires and some client has yet to see it.
   [[nodiscard]] std::optional<Value> Unseen(FamilyIndex family, std::string_view key) const;
@@ -82,8 +92,9 @@ class Sleepers {
   struct Sleeper;
   using Places = std::multimap<Lines::Place, Sleeper*>;
 
-  void JoinAbsentees();
   void ForgetUnseen(const Write& write, KeyHash key);
+  // Wakes the readers and consumers that have yet to look at that key, and its first taker.
+  void WakeAt(KeyHash key);
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
   void Review(KeyHash key, std::size_t takers);
   void ExpectBack(Instant since);
@@ -93,6 +104,8 @@ class Sleepers {
 
   io::Runtime& runtime_;
   Lines lines_;
+  LinesCopy* copy_ = nullptr;
+  std::set<Instant> taken_up_;  // The clients from the copy that have not tried since.
   Places vigils_;
   Places listeners_;
   Places giving_way_;

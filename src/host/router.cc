@@ -160,7 +160,7 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   std::shared_ptr<void> answering = answering_;
   tenancy::Tab tab(share);
   Attempt attempt = co_await RunHere(forward.id, forward.batch, out, tab, fence ? &*fence : nullptr,
-                                     fence ? fence->unlogged() : nullptr);
+                                     fence ? fence->unlogged() : nullptr, /*forwarded=*/true);
   if (!attempt && fence && fence->lapsed()) attempt = Redirect{attempt.error().message};
   NEAP_CO_LET(auto redirect, std::move(attempt));
   const std::size_t reply_bytes = out.size();
@@ -367,7 +367,8 @@ Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& 
   tenancy::Tab tab(tenant.share());
   KeepingFence fence(replicas_, tenant.id(), out);
   const std::uint64_t epoch = tenant.route()->record.config.epoch;
-  Attempt attempt = co_await RunHere(tenant.id(), batch, out, tab, &fence, nullptr);
+  Attempt attempt =
+      co_await RunHere(tenant.id(), batch, out, tab, &fence, nullptr, /*forwarded=*/false);
   if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
     co_await Recover(*tenant.route(), epoch, fence.tag(), started, attempt, out);
   }
@@ -388,7 +389,7 @@ Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime s
 
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
                                       tenancy::Tab& tab, KeepingFence* fence,
-                                      const CallBacks::Unlogged* unlogged) {
+                                      const CallBacks::Unlogged* unlogged, bool forwarded) {
   if (call_backs_.Needed(id)) co_await call_backs_.Await(id, unlogged);
   // A primary with no backups may have heard no other clock.
   if (const auto* own = replicas_.Find(id);
@@ -429,7 +430,8 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
                                 .grows = batch.grows,
                                 .fence = fence,
                                 .meter = &tab,
-                                .size_bytes = batch.commands.size()};
+                                .size_bytes = batch.commands.size(),
+                                .forwarded = forwarded};
     const Result<replication::Served> served = co_await primary->Serve(intent, body);
     // What a host sends for a client that waits is free, unless it brings that client a lot.
     if (batch.operations > 0 ||

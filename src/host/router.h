@@ -96,7 +96,7 @@ class Router final : public redis::Backend {
   Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out,
                         Uptime started);
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out, tenancy::Tab& tab,
-                        KeepingFence* fence, const CallBacks::Unlogged* unlogged);
+                        KeepingFence* fence, const CallBacks::Unlogged* unlogged, bool forwarded);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
                       std::string& out, bool first_try, Uptime started, redis::Caller* caller);

@@ -173,7 +173,7 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
     // The last try of a wait whose time is up.
     if (call.resumed) {
       // Its host can't know how long it was away, if its clocks stood still.
-      const Duration overdue = call.transaction.NewWait() - *call.resumed - timeout;
+      const Duration overdue = call.transaction.PeekTime() - WaitingSince(call) - timeout;
       if (overdue > kLongestAbsence) co_return Refusal(kMayHaveMissed);
       call.reply.Rewind(call.reply_start);
       call.reply.NullArray();

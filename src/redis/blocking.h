@@ -18,6 +18,11 @@ struct Session;
 // Ends a command that found nothing in these keys. Where it can't wait, its reply stands.
 Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes = true);
 
+// For a later try. A wait's place in the order may be dated well after it began.
+[[nodiscard]] inline Instant WaitingSince(const Call& call) {
+  return std::min(*call.resumed, call.looked.value_or(Instant::max()));
+}
+
 // Charges for finding, ordering and leaving a client's places, so that wide waits take turns with
 // other tenants. One place is part of any command's cost.
 void ChargeForPlaces(const Call& call, std::size_t places);

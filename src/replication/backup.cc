@@ -29,6 +29,7 @@ Result<> Backup::OnAppend(Append append) {
   if (!append.entries.empty()) {
     store_.results().Take(std::move(append.results), store_.history().last().index);
   }
+  if (append.lines) store_.lines().Apply(*append.lines);
   store_.Persist();
   store_.Commit(std::min(append.committed, store_.history().last().index));
   Acknowledge();

@@ -10,7 +10,9 @@ class Backup {
  public:
   // `target` is the primary's last index when it attached.
   Backup(Store& store, Session& session, LogIndex target)
-      : store_(store), session_(session), target_(target) {}
+      : store_(store), session_(session), target_(target) {
+    store_.lines().Forget();
+  }
 
   [[nodiscard]] Session& session() const { return session_; }
   // Whether the primary has begun to send it entries, which may have to wait for a snapshot.

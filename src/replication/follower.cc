@@ -133,9 +133,20 @@ void Follower::Send(std::vector<FileId> lost) {
     if (context_.runtime.format() >= Format::kV5 && !append.entries.empty()) {
       append.results = store_.results().Between(sent_, sent_ + append.entries.size());
     }
-    to->Send(append);
     sent_ += append.entries.size();
+    if (context_.runtime.format() >= Format::kV5) {
+      append.lines = lines_.Take(/*log_sent=*/sent_ == history.last().index);
+    }
+    to->Send(append);
   } while (sent_ < store_.persisted());
+}
+
+// Unless this turn's entries take them along.
+void Follower::SendLinesSoon() {
+  if (lines_due_.pending()) return;
+  lines_due_.Set(Duration::zero(), [this] {
+    if (!lines_.empty()) Send();
+  });
 }
 
 void Follower::OnAck(const Ack& ack) {
@@ -160,6 +171,7 @@ void Follower::Update(bool attached, const Ack& ack) {
   ack_ = ack;
   if (sound() != was_sound) since_ = context_.runtime.Now();
   if (!attached) caught_up_.reset();
+  if (!attached) lines_.Stop();
   if (sound() && !caught_up_) caught_up_ = since_;
   if (sound() == was_sound && attached == was_attached) return;
   changed_.NotifyAll();

@@ -74,6 +74,7 @@ class Follower final : Link::Watcher {
   Task<Result<>> SendSnapshot();
   void Update(bool attached, const Ack& ack);
   void WatchArrears();
+  void SendLinesSoon();
 
   Context& context_;
   const Store& store_;
@@ -90,9 +91,11 @@ class Follower final : Link::Watcher {
   std::optional<Uptime> caught_up_;
   bool expelled_ = false;  // And has stored no file since.
   Arrears arrears_;
+  engine::LinesCopy::Feed lines_{store_.lines(), [this] { SendLinesSoon(); }};
 
   io::Timer resume_;
   io::Timer reminder_;
+  io::Timer lines_due_{context_.runtime};
   Signal changed_;
   Scope scope_;
 };

@@ -10,6 +10,7 @@
 
 #include "catalog/records.h"
 #include "clock/reading.h"
+#include "engine/lines_copy.h"
 #include "replication/history.h"
 #include "replication/kept_results.h"
 #include "rpc/channel.h"
@@ -89,6 +90,7 @@ struct Append {
   static constexpr std::size_t kFieldsInV4 = 5;
 
   std::optional<std::vector<WriteResult>> results;  // Of these entries, if the primary has all.
+  std::optional<engine::LinesUpdate> lines;
 };
 
 struct Ack {

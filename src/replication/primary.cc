@@ -64,6 +64,7 @@ Task<> Primary::Start(const Uptime& lease_over) {
   started_ = true;
   clock_.Start(engine_);
   engine_.Start();
+  engine_.TakeUpLines(store_.lines());
   readiness_.NotifyAll();
   // Joined parts are in memory twice, and no flush is due for unfinished ones to be purged by.
   if (had_parts) std::ignore = co_await engine_.Flush();
@@ -303,6 +304,7 @@ bool Primary::FinishJobs() {
 Task<bool> Primary::Pause() {
   paused_ = true;
   cutter_.set_crowded(false);
+  engine_.PutDownLines();
   requests_.TurnAway();
   const LogIndex in_flight = last().index;
   const Uptime deadline = context_.runtime.Now() + kDrainLimit;
@@ -321,6 +323,7 @@ Task<bool> Primary::Pause() {
 
 void Primary::Resume() {
   paused_ = false;
+  if (started_) engine_.TakeUpLines(store_.lines());
   readiness_.NotifyAll();
 }
 
@@ -330,6 +333,7 @@ void Primary::FlushSoon() {
 }
 
 void Primary::Resign(const catalog::Database& record) {
+  engine_.PutDownLines();
   // With no epoch between its own two, nobody else can have committed what it did not.
   if (record.config.epoch == epoch_ + 1 && record.config.primary == context_.self) {
     store_.TruncateAfter(std::max(store_.history().committed(), first_index_ - 1));

@@ -79,7 +79,9 @@ Task<bool> Replay(Context& context, const Store& store, engine::Engine& engine) 
                   store.record().name, index);
   }
   engine.Adopt(std::move(*replayed.memtable));
-  for (const Bytes& writes : replayed.unserved) engine.InheritTurns(writes.view());
+  if (!store.lines().complete()) {
+    for (const Bytes& writes : replayed.unserved) engine.InheritTurns(writes.view());
+  }
   co_return replayed.had_parts;
 }
 

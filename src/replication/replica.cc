@@ -213,6 +213,7 @@ void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {
   Learn(std::move(detach.record));
   if (detach.resigned_epoch == granted_epoch_ && !backup_) {
     granted_until_ = surely_granted_until_ = {};
+    store_.lines().OnResigned();
     if (primary_) primary_->OnLeaseOver();
   }
 }

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "engine/lines_copy.h"
 #include "purge/places.h"
 #include "replication/context.h"
 #include "replication/history.h"
@@ -38,6 +39,8 @@ class Store {
   [[nodiscard]] const History& history() const { return history_; }
   [[nodiscard]] KeptResults& results() { return results_; }
   [[nodiscard]] const KeptResults& results() const { return results_; }
+  [[nodiscard]] engine::LinesCopy& lines() { return lines_; }
+  [[nodiscard]] const engine::LinesCopy& lines() const { return lines_; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Standing standing() const { return standing_; }
@@ -157,6 +160,7 @@ class Store {
   Standing standing_ = Standing::kUnsound;
   History history_;
   KeptResults results_{context_.runtime, context_.commons.results_budget};
+  engine::LinesCopy lines_;
   Holdings holdings_;
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 
-from tenants import in_background
 
 pytestmark = pytest.mark.release_only
 
@@ -74,17 +73,3 @@ def test_an_mget_of_under_300_small_values_counts_as_one_operation(cluster):
     for _ in range(20):
         client.mget(range(250))
     assert time.monotonic() - began < 3
-
-
-@pytest.mark.xfail(reason="bug 22.170: a new primary keeps a turn for clients that never blocked",
-                   strict=False)
-def test_a_move_pauses_writes_to_a_hash_only_briefly(cluster):
-    client = cluster.create("acme")
-    cluster.run("db", "move", "acme", "--to", "host-1")
-    longest = 0
-    with in_background(cluster, "db", "move", "acme", "--to", "host-2") as move:
-        while move.poll() is None:
-            began = time.monotonic()
-            client.hincrby("hash", "field"), client.hincrby("hash", "field")
-            longest = max(longest, time.monotonic() - began)
-    assert longest < 0.3

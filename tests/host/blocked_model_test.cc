@@ -112,11 +112,15 @@ class Model {
   std::list<Waiter> waiters_;
 };
 
-// One round: clients block on empty keys, and then another sends a pipeline.
+// How host 0 stops being the primary.
+enum class Change : std::uint8_t { kNone, kMove, kNewFamily, kKill, kPause, kCut };
+
+// One round: clients block on empty keys, and then another sends a pipeline. The primary may change
+// just before that, or part of the way through it.
 class Round {
  public:
-  Round(Cluster& cluster, sim::Machine& laptop, Random& random)
-      : cluster_(cluster), laptop_(laptop), random_(random) {}
+  Round(Cluster& cluster, sim::Machine& laptop, Random& random, Change change = Change::kNone)
+      : cluster_(cluster), laptop_(laptop), random_(random), change_(change) {}
 
   void Play() {
     Tenant& client = Connect();
@@ -131,10 +135,16 @@ class Round {
       Send(*tenant, CommandOf(*waiter));
       cluster_.world().RunFor(50ms);
     }
+    const bool changes_later = change_ >= Change::kKill && random_.Below(4) > 0;
+    if (change_ != Change::kNone && !changes_later) ChangePrimary();
     std::vector<std::string> expected;
     for (std::uint64_t left = 1 + random_.Below(8); left > 0; --left) {
       SendTransaction(client, expected);
       model_.ServeReadyKeys();
+    }
+    if (changes_later) {
+      cluster_.world().RunFor(random_.Between(0ms, 25ms));
+      ChangePrimary();
     }
     for (const std::string& reply : expected) ASSERT_EQ(client.Receive(), reply) << story_;
     for (const auto& [tenant, waiter] : waiters) {
@@ -143,7 +153,21 @@ class Round {
   }
 
  private:
-  Tenant& Connect() { return clients_.emplace_back(cluster_, laptop_, random_.Below(4)); }
+  Tenant& Connect() {
+    const std::size_t host = change_ >= Change::kKill ? 1 + random_.Below(3) : random_.Below(4);
+    story_ += fmt::format("(host {}) ", host);
+    return clients_.emplace_back(cluster_, laptop_, host);
+  }
+  void ChangePrimary() {
+    if (change_ == Change::kKill) return cluster_.machine(0).Kill();
+    if (change_ == Change::kPause) return cluster_.machine(0).runtime().Pause();
+    if (change_ == Change::kCut) return cluster_.CutOff(0);
+    cluster_.Change([this](catalog::Database& record) {
+      if (change_ == Change::kMove) return std::swap(record.wanted[0], record.wanted[1]);
+      record.settings.families.push_back(fmt::format("added-{}", ++record.settings.added_families));
+    });
+    cluster_.world().RunFor(random_.Between(0ms, 25ms));
+  }
   void Send(Tenant& client, const Command& command) {
     story_ += fmt::format("{}\n", fmt::join(command, " "));
     client.Send(command);
@@ -232,6 +256,7 @@ class Round {
   Cluster& cluster_;
   sim::Machine& laptop_;
   Random& random_;
+  Change change_;
   std::string_view types_ = std::array{"l", "l", "l", "z", "s", "llz", "llzs"}[random_.Below(7)];
   Model model_;
   std::list<Tenant> clients_;
@@ -250,6 +275,20 @@ TEST_P(BlockedModel, EveryClientGetsTheReplyThatRedisWouldGive) {
       cluster.machine(host).network().conditions().latency = {50us, (1 + random.Below(4)) * 1ms};
     }
     ASSERT_NO_FATAL_FAILURE(Round(cluster, laptop, random).Play()) << "round " << round;
+  }
+}
+
+TEST_P(BlockedModel, SoItDoesThroughAChangeOfPrimary) {
+  using enum Change;
+  Random random(GetParam());
+  for (int round = 0; round < 20; ++round) {
+    Cluster cluster(4, random.Next());
+    for (std::size_t host = 0; host < 4; ++host) {
+      cluster.machine(host).network().conditions().latency = {50us, (1 + random.Below(4)) * 1ms};
+    }
+    const Change change = std::array{kMove, kNewFamily, kKill, kPause, kCut}[round % 5];
+    SCOPED_TRACE(fmt::format("round {}", round));
+    Round(cluster, cluster.world().AddMachine("laptop"), random, change).Play();
   }
 }
 

@@ -1,6 +1,5 @@
 // The places of blocked clients: none is lost while its client waits, and none is left afterwards.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -527,7 +526,6 @@ TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
   }
 }
 
-// Expected to fail: what is left of bug 12.61.
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
   cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
   ASSERT_TRUE(cluster_.Settle());
@@ -537,8 +535,29 @@ TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
   world_.RunFor(10s);
   Block({"BLPOP", "q", "0"});
   ASSERT_EQ(client_.Do({"RPUSH", "q", "a", "b"}), "2");
-  const std::string popped = first.Receive();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(popped, "[q a]") << "bug 12.61", "bug 12.61");
+  EXPECT_EQ(first.Receive(), "[q a]");
+}
+
+TEST_F(ExpiredPush, OneThatStandsBehindSuchAClientGetsWhatOutlivesItsOwnStart) {
+  cluster_.Change([](catalog::Database& record) {
+    record.wanted = {"host-0"};
+    record.settings.interval = 168h;
+  });
+  ASSERT_TRUE(cluster_.Settle());
+  cluster_.machine(0).runtime().SetClockError(10min);
+  Tenant& first = Block({"BLPOP", "k", "0"});
+  Block({"BLPOP", "other", "0"});
+  cluster_.machine(0).runtime().SetClockError(0s);
+  world_.RunFor(10s);
+  Push({"RPUSH", "k", "a", "b"});
+  Resume();
+  EXPECT_EQ(first.Receive(), "[k a]");
+  Tenant& later = Block({"BLPOP", "k", "5"});
+  world_.RunFor(3s);
+  Push({"RPUSH", "k", "c"});
+  world_.RunFor(800ms);
+  Resume();
+  EXPECT_EQ(later.Receive(), "[k c]");
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires) {

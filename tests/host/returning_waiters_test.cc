@@ -1,29 +1,158 @@
-// Clients that were blocked at the last primary are served before later commands at the next.
+// Clients that were blocked at the last primary keep their places at the next, and nobody waits for
+// clients that were not.
 #include <gtest/gtest.h>
+
+#include <list>
 
 #include "tests/host/tenant.h"
 
 namespace neap::host {
 namespace {
 
-TEST(ReturningWaiters, NoCommandPassesThemAtANewPrimary) {
-  using Command = std::vector<std::string>;
-  for (const Command& next : {Command{"DEL", "q"}, Command{"LPOP", "q"}, Command{"FLUSHDB"}}) {
-    Cluster cluster(4);
-    sim::World& world = cluster.world();
-    sim::Machine& laptop = world.AddMachine("laptop");
-    Tenant waiter(cluster, laptop, 3);
-    Tenant pusher(cluster, laptop, 1);
-    waiter.Send({"BLPOP", "q", "5"});
-    world.RunFor(100ms);
+using Command = std::vector<std::string>;
+
+// Before format 5, backups are not told who is blocked.
+constexpr std::array kFormats{Format::kV4, Format::kV5};
+
+// Host 3 has no replica, and is further away than the others.
+struct Story {
+  explicit Story(Format format = Format::kV5) {
+    for (std::size_t host = 0; host < 4; ++host) cluster.machine(host).runtime().set_format(format);
+    cluster.machine(0).network().ResetConnections();  // Its backups attach again, in that format.
+    world.RunFor(3s);
     cluster.machine(3).network().conditions().latency = {10ms, 10ms};
-    cluster.machine(0).Kill();
-    world.RunFor(5ms);
-    pusher.Send({"RPUSH", "q", "job"});
-    pusher.Send(next);
-    ASSERT_EQ(pusher.Receive(), "1");
-    EXPECT_EQ(waiter.Receive(), "[q job]") << next.front();
   }
+
+  Tenant& Connect(std::size_t host) { return clients.emplace_back(cluster, laptop, host); }
+  Tenant& Block(std::size_t host) {
+    Tenant& waiter = Connect(host);
+    waiter.Send({"BLPOP", "q", "5"});
+    world.RunFor(200ms);
+    return waiter;
+  }
+  void Kill() { cluster.machine(0).Kill(); }
+  void Move() {
+    cluster.Change(
+        [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
+  }
+  // Until the next primary has just begun to serve.
+  void AwaitSuccessor() {
+    const auto serves = [this](std::size_t host) {
+      const replication::Primary* const primary = cluster.replica(host).primary();
+      return primary != nullptr && primary->serving();
+    };
+    for (int i = 0; i < 10'000 && !serves(1) && !serves(2); ++i) world.RunFor(1ms);
+    ASSERT_TRUE(serves(1) || serves(2));
+  }
+  Duration TimeTwice(const Command& command) {
+    const Duration began = world.elapsed();
+    for (int i = 0; i < 2; ++i) EXPECT_FALSE(client.Do(command).starts_with('-'));
+    return world.elapsed() - began;
+  }
+
+  Cluster cluster{4};
+  sim::World& world = cluster.world();
+  sim::Machine& laptop = world.AddMachine("laptop");
+  std::list<Tenant> clients;
+  Tenant& client = Connect(1);
+};
+
+TEST(ReturningWaiters, NoCommandPassesThemAtANewPrimary) {
+  for (const Format format : kFormats) {
+    for (const Command& next : {Command{"DEL", "q"}, Command{"LPOP", "q"}, Command{"FLUSHDB"}}) {
+      Story story(format);
+      Tenant& waiter = story.Block(3);
+      story.Kill();
+      story.world.RunFor(5ms);
+      story.client.Send({"RPUSH", "q", "job"});
+      story.client.Send(next);
+      ASSERT_EQ(story.client.Receive(), "1");
+      EXPECT_EQ(waiter.Receive(), "[q job]") << next.front();
+    }
+  }
+}
+
+TEST(ReturningWaiters, NorAfterAMove) {
+  for (const Format format : kFormats) {
+    for (const std::size_t host : {0, 2, 3}) {
+      Story story(format);
+      Tenant& waiter = story.Block(host);
+      story.Move();
+      story.AwaitSuccessor();
+      ASSERT_EQ(story.client.Do({"RPUSH", "q", "job"}), "1");
+      EXPECT_EQ(story.client.Do({"DEL", "q"}), "0");
+      EXPECT_EQ(waiter.Receive(), "[q job]") << host;
+    }
+  }
+}
+
+TEST(ReturningWaiters, APushThatIsReplayedKeepsTheirTurn) {
+  Story story(Format::kV4);
+  Tenant& waiter = story.Block(3);
+  story.cluster.machine(0).network().Cut(story.cluster.machine(3).network());
+  story.world.RunFor(1500ms);
+  ASSERT_EQ(story.client.Do({"RPUSH", "q", "job"}), "1");
+  story.Kill();
+  story.world.RunFor(5ms);
+  EXPECT_EQ(story.client.Do({"DEL", "q"}), "0");
+  EXPECT_EQ(waiter.Receive(), "[q job]");
+}
+
+TEST(ReturningWaiters, SoDoesOneThatWasFlushed) {
+  Story story;
+  Tenant& waiter = story.Block(3);
+  story.cluster.machine(3).runtime().Pause();
+  ASSERT_EQ(story.client.Do({"RPUSH", "q", "job"}), "1");
+  const auto flush = [](engine::Engine& engine) { return engine.Flush(); };
+  ASSERT_TRUE(story.world.Run(story.cluster.replica(0).primary()->Use(flush)));
+  story.world.RunFor(10ms);
+  story.Kill();
+  story.AwaitSuccessor();
+  story.cluster.machine(3).runtime().Resume();
+  EXPECT_EQ(story.client.Do({"DEL", "q"}), "0");
+  EXPECT_EQ(waiter.Receive(), "[q job]");
+}
+
+TEST(ReturningWaiters, TheyAreServedInTheOrderThatTheyBeganToWait) {
+  for (const auto change : {&Story::Kill, &Story::Move}) {
+    Story story;
+    Tenant& far = story.Block(3);
+    Tenant& near = story.Block(1);
+    (story.*change)();
+    story.AwaitSuccessor();
+    ASSERT_EQ(story.client.Do({"RPUSH", "q", "a", "b"}), "2");
+    EXPECT_EQ(far.Receive(), "[q a]");
+    EXPECT_EQ(near.Receive(), "[q b]");
+  }
+}
+
+TEST(ReturningWaiters, NobodyWaitsAtKeysWhereNobodyWasBlocked) {
+  for (const auto change : {&Story::Kill, &Story::Move}) {
+    Story story;
+    story.Block(3);
+    story.TimeTwice({"HINCRBY", "h", "f", "1"});
+    (story.*change)();
+    story.AwaitSuccessor();
+    EXPECT_LT(story.TimeTwice({"HINCRBY", "h", "f", "1"}), 100ms);
+  }
+}
+
+TEST(ReturningWaiters, NorForClientsThatHaveLeftOrDiedWithThePrimary) {
+  Story story;
+  story.Block(0);
+  story.Block(3);
+  story.clients.pop_back();
+  story.world.RunFor(100ms);
+  story.Kill();
+  story.AwaitSuccessor();
+  EXPECT_LT(story.TimeTwice({"RPUSH", "q", "job"}), 100ms);
+}
+
+TEST(ReturningWaiters, AMoveIsBriefEvenIfTheHeirWasNotToldWhoIsBlocked) {
+  Story story(Format::kV4);
+  story.Move();
+  story.AwaitSuccessor();
+  EXPECT_LT(story.TimeTwice({"HINCRBY", "h", "f", "1"}), 200ms);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purp
   // A group goes with its stream, and its consumers are told so.
   const bool expired = !value && purpose != Purpose::kReadInGroup;
   if (expired) {
-    NEAP_CO_LET(value, co_await call.transaction.GetExpired(call.family, key, *call.resumed));
+    NEAP_CO_LET(value, co_await call.transaction.GetExpired(call.family, key, WaitingSince(call)));
   }
   if (!value || collections::TypeOf(*value) != type) co_return std::nullopt;
   if (!expired) co_return value;

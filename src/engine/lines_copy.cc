@@ -1,0 +1,86 @@
+#include "engine/lines_copy.h"
+
+#include "base/check.h"
+
+namespace neap::engine {
+namespace {
+
+// Returns whether that changed it.
+template <class Key, class Value>
+bool Set(std::map<Key, Value>& map, Key key, const Value* value) {
+  if (value == nullptr) return map.erase(key) > 0;
+  const auto [at, added] = map.try_emplace(key, *value);
+  if (added || at->second == *value) return added;
+  at->second = *value;
+  return true;
+}
+
+// Returns whether it took any.
+template <class Key>
+bool TakeChanges(std::set<Key>& changed, const auto& map, auto& present, std::vector<Key>* gone) {
+  const auto take = [&](Key key) {
+    if (const auto found = map.find(key); found != map.end()) {
+      present.push_back({key, found->second});
+      return true;
+    }
+    if (gone != nullptr) gone->push_back(key);
+    return gone != nullptr;
+  };
+  return std::erase_if(changed, take) > 0;
+}
+
+}  // namespace
+
+std::optional<LinesUpdate> LinesCopy::Feed::Take(bool log_sent) {
+  LinesUpdate update{.whole = !is_linked()};
+  if (update.whole) {
+    copy_.feeds_.push_back(*this);
+    for (const auto& [since, client] : copy_.clients_) clients_.insert(since);
+    for (const auto& [key, turn] : copy_.ready_) keys_.insert(key);
+  }
+  const bool clients =
+      TakeChanges(clients_, copy_.clients_, update.joined, log_sent ? &update.left : nullptr);
+  const bool keys =
+      TakeChanges(keys_, copy_.ready_, update.readied, log_sent ? &update.served : nullptr);
+  if (!update.whole && !clients && !keys) return std::nullopt;
+  return update;
+}
+
+void LinesCopy::Feed::Stop() {
+  unlink();
+  clients_.clear();
+  keys_.clear();
+}
+
+void LinesCopy::SetClient(Instant since, const Lines::Client* client) {
+  if (!Set(clients_, since, client)) return;
+  for (Feed& feed : feeds_) {
+    feed.clients_.insert(since);
+    feed.changed_();
+  }
+}
+
+void LinesCopy::SetReady(KeyHash key, const Lines::Turn* turn) {
+  if (!Set(ready_, key, turn)) return;
+  for (Feed& feed : feeds_) {
+    feed.keys_.insert(key);
+    feed.changed_();
+  }
+}
+
+void LinesCopy::Forget() { Apply({.whole = true, .joined = {{Lines::kAbsentees}}}); }
+
+void LinesCopy::Apply(const LinesUpdate& update) {
+  NEAP_CHECK(feeds_.empty());
+  resigned_ = false;
+  if (update.whole) {
+    clients_.clear();
+    ready_.clear();
+  }
+  for (const auto& [since, client] : update.joined) SetClient(since, &client);
+  for (const Instant since : update.left) SetClient(since, nullptr);
+  for (const auto& [key, turn] : update.readied) SetReady(key, &turn);
+  for (const KeyHash key : update.served) SetReady(key, nullptr);
+}
+
+}  // namespace neap::engine
