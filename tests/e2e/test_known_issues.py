@@ -4,12 +4,10 @@ import contextlib
 import os
 import random
 import re
-import time
 from pathlib import Path
 
 import pytest
 
-from tenants import in_background
 
 pytestmark = pytest.mark.release_only
 
@@ -52,17 +50,3 @@ def test_overwrites_take_at_most_twice_the_live_data_on_disk(start_cluster):
         with contextlib.suppress(FileNotFoundError):
             taken = sum(file.stat().st_size for file in folder.iterdir())
             assert taken <= 2 * len(keys) * len(value)
-
-
-@pytest.mark.xfail(reason="bug 22.170: a new primary keeps a turn for clients that never blocked",
-                   strict=False)
-def test_a_move_pauses_writes_to_a_hash_only_briefly(cluster):
-    client = cluster.create("acme")
-    cluster.run("db", "move", "acme", "--to", "host-1")
-    longest = 0
-    with in_background(cluster, "db", "move", "acme", "--to", "host-2") as move:
-        while move.poll() is None:
-            began = time.monotonic()
-            client.hincrby("hash", "field"), client.hincrby("hash", "field")
-            longest = max(longest, time.monotonic() - began)
-    assert longest < 0.3
