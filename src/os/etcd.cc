@@ -93,7 +93,7 @@ Result<> Follow(const Json& message, Revision& seen,
 }  // namespace
 
 Etcd::Etcd(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints)
-    : runtime_(runtime), gateway_(runtime, network, std::move(endpoints)) {}
+    : runtime_(runtime), network_(network), gateway_(runtime, network, std::move(endpoints)) {}
 
 Task<Result<Etcd::Value>> Etcd::Get(std::string key) {
   NEAP_CO_LET(const Json response,

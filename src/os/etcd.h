@@ -20,6 +20,8 @@ inline constexpr std::chrono::seconds kWatchProgressInterval = 5s;
 // The most that etcd advises. Before 3.6 a member doesn't say what it was given.
 inline constexpr std::uint64_t kEtcdQuotaBytes = 8 * kGiB;
 
+struct EtcdRoster;
+
 class Etcd final : public io::Consensus {
  public:
   Etcd(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints);
@@ -40,16 +42,16 @@ class Etcd final : public io::Consensus {
   // The first of the certificates that members have shown this node.
   [[nodiscard]] std::optional<Instant> CertificateEnds() const;
 
-  // These name a member by its peer address, and are safe to repeat.
+  // The members as they are now. It takes a quorum.
+  Task<Result<EtcdRoster>> ReadRoster();
+
+  // These name a member by its peer address, and are safe to repeat. They refuse a change after
+  // which the members that run would be no majority.
   Task<Result<>> RemoveMember(Address peer);
   // Removes any that has this name, and is not at `peer`.
   Task<Result<>> RemoveNamesake(std::string name, Address peer);
-  // Lets it join with an empty folder, under a new id. Returns all that are members then.
-  struct Peer {
-    Address address;
-    bool started = false;
-  };
-  Task<Result<std::vector<Peer>>> AdmitMember(Address peer);
+  // Lets it join with an empty folder, under an id that has never served.
+  Task<Result<>> AdmitMember(Address peer);
 
  private:
   using Json = EtcdGateway::Json;
@@ -75,8 +77,11 @@ class Etcd final : public io::Consensus {
   Task<Result<Json>> Submit(Queue& queue, Operation operation);
   Task<> SendWhileWaiting(Queue& queue);
   std::vector<Operation> TakeBatch(Queue& queue);
+  Task<Result<>> CheckMajority(EtcdRoster after);
+  Task<Result<>> Remove(EtcdRoster roster, std::uint64_t id);
 
   io::Runtime& runtime_;
+  Network& network_;
   EtcdGateway gateway_;
   // Apart, since etcd answers a transaction that only reads without logging it.
   Queue reads_{.writes = false};

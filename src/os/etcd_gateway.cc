@@ -104,6 +104,18 @@ Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
   }
 }
 
+Task<Result<Json>> EtcdGateway::ReadOnceCurrent(std::string path) {
+  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
+  if (const Result<> current = co_await io::WithTimeout(runtime_, kAskLimit, Probe(line));
+      !current) {
+    Abandon(line.endpoint);
+    co_return Fail(ErrorKind::kUnavailable, "etcd at {}: {}", endpoints_[line.endpoint].address,
+                   current.error().message);
+  }
+  const Json nothing = Json::object();
+  co_return co_await Call(std::move(line), path, nothing);
+}
+
 Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
   NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
   if (!replaced_.empty()) {

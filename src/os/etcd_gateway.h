@@ -41,6 +41,9 @@ class EtcdGateway {
   // Tries each member in turn. Fails with kUnavailable, or with kInvalid if etcd refuses it.
   Task<Result<Json>> Read(std::string path, Json request);
 
+  // For what a member answers from its own state, however old. It first has to catch up.
+  Task<Result<Json>> ReadOnceCurrent(std::string path);
+
   // Sent at most once. Fails with kUnknown if it may take effect all the same.
   Task<Result<Json>> Write(std::string path, Json request);
 

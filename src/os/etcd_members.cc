@@ -1,27 +1,11 @@
 // os/etcd_members.cc: who the members of etcd are, and how they fare.
 #include "os/etcd.h"
+#include "os/etcd_roster.h"
 
 namespace neap::os {
 namespace {
 
 using Json = EtcdGateway::Json;
-
-constexpr std::string_view kScheme = "https://";
-
-Json UrlsOf(const Address& peer) { return Json::array({std::string(kScheme) + peer}); }
-
-// One that was added has none until it serves.
-bool Started(const Json& member) { return member.contains("clientURLs"); }
-
-Task<Result<Json>> ListMembers(EtcdGateway& gateway) {
-  NEAP_CO_LET(const Json list, co_await gateway.Read("/v3/cluster/member/list", Json::object()));
-  co_return Field(list, "members");
-}
-
-Task<Result<>> Remove(EtcdGateway& gateway, const Json& member) {
-  NEAP_CO_TRY(co_await gateway.Write("/v3/cluster/member/remove", {{"ID", Field(member, "ID")}}));
-  co_return {};
-}
 
 Task<Etcd::Member> Describe(EtcdGateway& gateway, std::size_t endpoint) {
   Etcd::Member member{.address = gateway.endpoints()[endpoint].address};
@@ -71,41 +55,63 @@ std::optional<Instant> Etcd::CertificateEnds() const {
   return first;
 }
 
+Task<Result<EtcdRoster>> Etcd::ReadRoster() {
+  NEAP_CO_LET(const Json list, co_await gateway_.ReadOnceCurrent("/v3/cluster/member/list"));
+  co_return ParseRoster(list);
+}
+
 Task<Result<>> Etcd::RemoveMember(Address peer) {
-  NEAP_CO_LET(const Json members, co_await ListMembers(gateway_));
-  for (const Json& member : members) {
-    if (Field(member, "peerURLs") == UrlsOf(peer)) co_return co_await Remove(gateway_, member);
-  }
-  co_return {};
+  NEAP_CO_LET(const EtcdRoster roster, co_await ReadRoster());
+  const EtcdRoster::Member* const member = roster.Find(peer);
+  if (member == nullptr) co_return {};
+  co_return co_await Remove(roster, member->id);
 }
 
 Task<Result<>> Etcd::RemoveNamesake(std::string name, Address peer) {
-  NEAP_CO_LET(const Json members, co_await ListMembers(gateway_));
-  for (const Json& member : members) {
-    if (Field(member, "name") == name && Field(member, "peerURLs") != UrlsOf(peer))
-      NEAP_CO_TRY(co_await Remove(gateway_, member));
+  NEAP_CO_LET(const EtcdRoster roster, co_await ReadRoster());
+  for (const EtcdRoster::Member& member : roster.members) {
+    if (member.name == name && member.peer != peer) NEAP_CO_TRY(co_await RemoveMember(member.peer));
   }
   co_return {};
 }
 
-Task<Result<std::vector<Etcd::Peer>>> Etcd::AdmitMember(Address peer) {
-  NEAP_CO_LET(Json members, co_await ListMembers(gateway_));
-  const auto own = std::ranges::find_if(
-      members, [&](const Json& member) { return Field(member, "peerURLs") == UrlsOf(peer); });
-  if (own == members.end() || Started(*own)) {
-    if (own != members.end()) NEAP_CO_TRY(co_await Remove(gateway_, *own));
-    NEAP_CO_LET(const Json added,
-                co_await gateway_.Write("/v3/cluster/member/add", {{"peerURLs", UrlsOf(peer)}}));
-    members = Field(added, "members");
+Task<Result<>> Etcd::AdmitMember(Address peer) {
+  NEAP_CO_LET(EtcdRoster roster, co_await ReadRoster());
+  if (const EtcdRoster::Member* const old = roster.Find(peer)) {
+    if (!old->started()) co_return {};
+    NEAP_CO_TRY(co_await Remove(roster, old->id));
+    co_return co_await AdmitMember(peer);
   }
-  std::vector<Peer> peers;
-  for (const Json& member : members) {
-    for (const Json& url : Field(member, "peerURLs")) {
-      if (!url.is_string()) continue;
-      peers.push_back({url.get<std::string>().substr(kScheme.size()), Started(member)});
-    }
+  roster.members.push_back({.peer = peer});
+  // One that is left alone could otherwise never have company again.
+  if (roster.members.size() > 2) NEAP_CO_TRY(co_await CheckMajority(roster));
+  const Json request = {{"peerURLs", Json::array({"https://" + peer})}};
+  NEAP_CO_TRY(co_await gateway_.Write("/v3/cluster/member/add", request));
+  co_return {};
+}
+
+Task<Result<>> Etcd::Remove(EtcdRoster roster, std::uint64_t id) {
+  std::erase_if(roster.members, [id](const EtcdRoster::Member& one) { return one.id == id; });
+  NEAP_CO_TRY(co_await CheckMajority(std::move(roster)));
+  const Json request = {{"ID", std::to_string(id)}};
+  NEAP_CO_TRY(co_await gateway_.Write("/v3/cluster/member/remove", request));
+  co_return {};
+}
+
+Task<Result<>> Etcd::CheckMajority(EtcdRoster after) {
+  std::vector<Endpoint> endpoints;
+  for (const EtcdRoster::Member& member : after.members) {
+    if (member.started()) endpoints.push_back({member.client});
   }
-  co_return peers;
+  std::size_t up = 0;
+  if (!endpoints.empty()) {
+    Etcd staying(runtime_, network_, std::move(endpoints));
+    const std::vector<Member> members = co_await staying.Members();
+    up = std::ranges::count(members, true, &Member::up);
+  }
+  if (2 * up > after.members.size()) co_return {};
+  co_return Fail(ErrorKind::kUnavailable, "only {} of the {} members that it would then have run",
+                 up, after.members.size());
 }
 
 }  // namespace neap::os

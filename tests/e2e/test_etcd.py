@@ -20,21 +20,33 @@ MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    return start_cluster("--etcd-members", 3, "--workers", 0)
+def cluster(start_cluster, request):
+    return start_cluster("--etcd-members", getattr(request, "param", 3), "--workers", 0)
 
 
 @pytest.fixture
 def serve(cluster):
     """Starts one member as systemd would, whatever the others are doing."""
     with contextlib.ExitStack() as running:
-        def start(name):
+        def start(name, **options):
             log = running.enter_context((cluster.dir / "logs" / f"{name}.log").open("a"))
             config = cluster.dir / "config" / f"{name}.toml"
             process = running.enter_context(subprocess.Popen(
-                [NEAP, "serve", "etcd", "--config", config], stdout=log, stderr=log))
+                [NEAP, "serve", "etcd", "--config", config], stdout=log, stderr=log, **options))
             running.callback(process.kill)
+            return process
         yield start
+
+
+def stop(process):
+    process.kill()
+    process.wait()
+
+
+def empty(cluster, *members):
+    cluster.kill(*members)
+    for member in members:
+        shutil.rmtree(cluster.node(member)["dir"])
 
 
 def catalog_state(cluster):
@@ -68,6 +80,81 @@ def test_members_that_are_all_empty_begin_an_etcd_that_hosts_can_tell(cluster, s
 
 def members_up(cluster):
     return sum(member["up"] for member in cluster.json("status")["etcd"])
+
+
+def test_etcd_begins_though_a_member_is_emptied_again_while_the_others_wait(cluster, serve):
+    """Bug 20.36."""
+    empty(cluster, *MEMBERS)
+    serve("etcd-0")
+    first = serve("etcd-1")
+    wait_until(lambda: "start etcd-2 with an empty" in cluster.log("etcd-1"))
+    stop(first)
+    shutil.rmtree(cluster.node("etcd-1")["dir"])
+    serve("etcd-2")
+    wait_until(lambda: "start etcd-1 with an empty" in cluster.log("etcd-2"))
+    serve("etcd-1")
+    wait_until(lambda: members_up(cluster) == 3)
+
+
+# Stands before etcd, and fails as a member would that was killed as it began.
+STILLBORN = """#!/bin/sh
+[ "$1" = --version ] && exec %s --version
+"""
+
+
+def test_etcd_begins_though_most_members_restart_once_one_has_begun(cluster, serve, tmp_path):
+    """Bug 20.36."""
+    (tmp_path / "etcd").write_text(STILLBORN % shutil.which("etcd"))
+    (tmp_path / "etcd").chmod(0o700)
+    empty(cluster, *MEMBERS)
+    serve("etcd-0")
+    others = [serve(name, env=os.environ | {"PATH": str(tmp_path)}) for name in MEMBERS[1:]]
+    wait_until(lambda: all(other.poll() is not None for other in others))
+    for name in MEMBERS[1:]:
+        serve(name)
+    wait_until(lambda: members_up(cluster) == 3)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_an_emptied_member_of_five_rejoins_while_another_is_down(cluster, serve):
+    """Bug 20.37."""
+    cluster.kill("etcd-4")
+    empty(cluster, "etcd-0")
+    serve("etcd-0")
+    wait_until(lambda: members_up(cluster) == 4)
+    cluster.kill("etcd-1")
+    wait_until(lambda: cluster.run("pool", "pause", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize("stopped", [[], MEMBERS[1:]], ids=["alone", "with_the_others"])
+def test_a_member_whose_disk_was_mounted_late_starts_again(cluster, serve, stopped):
+    """Bug 20.38."""
+    folder = Path(cluster.node("etcd-0")["dir"])
+    cluster.kill("etcd-0")
+    disk = folder.rename(cluster.dir / "disk")
+    on_the_mount_point = serve("etcd-0")
+    wait_until(lambda: members_up(cluster) == 3)
+    stop(on_the_mount_point)
+    shutil.rmtree(folder)
+    disk.rename(folder)
+    cluster.restart(*stopped)
+    wait_until(lambda: "joins as a new one" in cluster.log("etcd-0"))
+    cluster.kill("etcd-1")
+    wait_until(lambda: cluster.run("pool", "pause", check=False).returncode == 0)
+
+
+def test_a_member_keeps_the_data_of_another_etcd_and_says_so(cluster):
+    folder = Path(cluster.node("etcd-0")["dir"])
+    cluster.kill("etcd-0")
+    disk = folder.rename(cluster.dir / "disk")
+    empty(cluster, *MEMBERS[1:])
+    cluster.up()
+    empty(cluster, "etcd-0")
+    disk.rename(folder)
+    wait_until(lambda: cluster.run("catalog", "rebuild", check=False).returncode == 0)
+    assert "another etcd" in refusal("serve", "etcd", "--config",
+                                     cluster.dir / "config/etcd-0.toml", timeout=60)
+    assert list(folder.glob("member/wal/*.wal"))
 
 
 def etcd_findings(cluster):
@@ -152,16 +239,13 @@ def test_empty_members_that_are_admitted_together_start_one_at_a_time(
     cluster = start_cluster("--etcd-members", 5, "--workers", 0)
     (tmp_path / "etcd").write_text(TOGETHER % shutil.which("etcd"))
     (tmp_path / "etcd").chmod(0o700)
-    empty = ["etcd-0", "etcd-1"]
-    cluster.kill(*empty)
-    for member in empty:
-        shutil.rmtree(cluster.node(member)["dir"])
+    empty(cluster, *MEMBERS[:2])
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     with contextlib.ExitStack() as running:
         members = {}
 
         def joined():
-            for name in empty:
+            for name in MEMBERS[:2]:
                 if name not in members or members[name].poll() is not None:  # As systemd would.
                     members[name] = running.enter_context(subprocess.Popen(
                         [NEAP, "serve", "etcd", "--config", cluster.dir / f"config/{name}.toml"]))

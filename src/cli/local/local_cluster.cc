@@ -33,6 +33,7 @@ using Node = ClusterFile::Node;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kProbeLimit = 1s;
 constexpr Duration kEtcdStartLimit = 45s;
+constexpr int kMemberTries = 3;
 // etcd indexes all of its data before it answers. This allows for a machine that is very busy.
 constexpr double kEtcdBytesPerSecond = 2 * kMiB;
 constexpr Duration kStartLimit = 10min;  // A host may have a long log to replay.
@@ -250,7 +251,10 @@ class Launch {
     const std::size_t before = started_.size();
     for (Node* node : nodes) {
       if (IsRunning(*node)) continue;
-      if (Started(*node)) return Fail(ErrorKind::kSystem, "{}", DescribeExit(*node));
+      // A member that etcd has removed can learn so only once the others run.
+      const int tries = node->role == kEtcd && CountNodes(cluster_, kEtcd) > 1 ? kMemberTries : 1;
+      if (std::ranges::count(started_, node->name, &Node::name) >= tries)
+        return Fail(ErrorKind::kSystem, "{}", DescribeExit(*node));
       const fs::path program = os::OwnProgram();
       NEAP_LET(
           const os::Process process,

@@ -85,10 +85,11 @@ Result<> RunEtcd(const NodeConfig& config) {
   NEAP_TRY(os::PrepareDataFolder(config.dir));
   // Not when it has a quorum, since its members are started one after the other.
   os::NotifyStarted();
-  Entry entry{config.members};
-  if (!HasEtcdData(config.dir)) {
-    NEAP_LET(entry, AwaitEntry(config));
-  }
+  NEAP_LET(const Entry entry, AwaitEntry(config));
+  // etcd's own check lets no member in while any other is down, though five can spare one.
+  // os::Etcd::CheckMajority takes its place.
+  if (config.members.size() > 3)
+    setenv("ETCD_STRICT_RECONFIG_CHECK", "false", 0);  // NOLINT(concurrency-mt-unsafe): as below.
   // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
   setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
   return os::Execute(Command(program, new_flag, config, entry));

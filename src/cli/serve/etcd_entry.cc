@@ -5,34 +5,84 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
-#include "cli/serve/layout.h"
+#include "cli/serve/etcd_founding.h"
+#include "cli/serve/service.h"
 #include "os/environment.h"
 #include "os/etcd.h"
-#include "rpc/dialer.h"
-#include "rpc/server.h"
+#include "os/etcd_roster.h"
+#include "os/files.h"
 
 namespace neap::cli {
 namespace {
 
-constexpr Duration kAskLimit = 1500ms;
-constexpr Duration kAskPause = 100ms;
+namespace fs = std::filesystem;
+
 constexpr Duration kSettlingTime = 1s;
 // A member that has not served this long after it stopped waiting has died.
 constexpr Duration kStartLimit = 20s;
 constexpr Duration kQuietWait = 5s;
 constexpr Duration kReminderPause = 30s;
-// For its last answers to leave.
-constexpr Duration kLastWords = 50ms;
+// How long a member with data waits for a quorum, if another member does not list it. That one may
+// only be behind, and the quorum may need this one.
+constexpr Duration kVerdictLimit = 5s;
 
-// Between members that are waiting, at their peer addresses. Both sides learn from one call, so
-// neither needs the other again once that has turned into etcd.
-struct Empty {
-  static constexpr rpc::Type kType = 100;
-  using Reply = Empty;
-  NodeName member;
-  std::string share;  // Of the token.
-};
+// What each other member that runs etcd believes, in the order of their addresses.
+Task<std::vector<os::EtcdRoster>> AskRosters(os::Environment& environment,
+                                             const NodeConfig& config) {
+  std::set<Address> others;
+  for (const auto& [member, peer] : PeersOf(config)) {
+    if (member != config.name) others.insert(peer);
+  }
+  std::vector<Task<Result<os::EtcdRoster>>> calls;
+  calls.reserve(others.size());
+  for (const Address& peer : others) {
+    calls.push_back(
+        os::AskRoster(environment.runtime(), environment.network(), peer, kMemberAskLimit));
+  }
+  std::vector<os::EtcdRoster> rosters;
+  for (Result<os::EtcdRoster>& roster : co_await WhenAll(std::move(calls))) {
+    if (roster) rosters.push_back(std::move(*roster));
+  }
+  co_return rosters;
+}
+
+// Whether a quorum says that the member whose data this is has been removed.
+Task<Result<bool>> WasRemoved(os::Environment& environment, const NodeConfig& config) {
+  const std::optional<os::EtcdIdentity> own = os::ReadIdentity(config.dir / "member" / "wal");
+  if (!own) co_return false;
+  const std::vector<os::EtcdRoster> believed = co_await AskRosters(environment, config);
+  const auto objects = [&](const os::EtcdRoster& roster) {
+    return !roster.members.empty() && !roster.Lists(*own);
+  };
+  if (std::ranges::none_of(believed, objects)) co_return false;
+  io::Runtime& runtime = environment.runtime();
+  for (const Uptime end = runtime.Now() + kVerdictLimit; runtime.Now() < end;
+       co_await io::Sleep(runtime, kMemberAskPause)) {
+    const Result<os::EtcdRoster> roster = co_await environment.etcd().ReadRoster();
+    if (!roster) continue;
+    if (roster->cluster == own->cluster) co_return objects(*roster);
+    // It may have the only true catalog, if the others began afresh for want of their disks.
+    co_return Fail(ErrorKind::kInvalid,
+                   "{} holds the data of another etcd than the other members run. If theirs is "
+                   "the right one, empty that folder",
+                   config.dir.native());
+  }
+  co_return false;
+}
+
+// The rename comes first, so that a crash leaves no part that looks like a member's data.
+Result<> EraseData(const fs::path& dir) {
+  const fs::path removed = dir / "removed-member";
+  std::error_code ignored;
+  fs::remove_all(removed, ignored);
+  if (std::rename((dir / "member").c_str(), removed.c_str()) != 0)
+    return os::Refused("empty", dir.native());
+  NEAP_TRY(os::SyncFolder(dir));
+  fs::remove_all(removed, ignored);
+  return {};
+}
 
 class Waiting {
  public:
@@ -40,20 +90,10 @@ class Waiting {
       : environment_(environment),
         runtime_(environment.runtime()),
         config_(config),
-        own_{config.name, NewEtcdToken()} {
-    for (const std::string& member : config.members) {
-      const std::size_t equals = member.find('=');
-      addresses_[member.substr(0, equals)] = member.substr(equals + 1);
-    }
-    shares_[own_.member] = own_.share;
-    handlers_.On<Empty>([this](rpc::Channel&, Empty other) -> Task<Result<Empty>> {
-      Note(other);
-      co_return own_;
-    });
-  }
+        founding_(environment, config) {}
 
   Task<Result<Entry>> Run() {
-    NEAP_CO_TRY(server_.Listen(environment_.network(), config_.peer));
+    NEAP_CO_TRY(founding_.Listen());
     Scope reminders;
     reminders.Spawn(Remind());
     co_return co_await WhenEither(Join(), BeginAfresh());
@@ -61,25 +101,33 @@ class Waiting {
 
  private:
   Task<Result<Entry>> Join() {
-    for (;; co_await io::Sleep(runtime_, kAskPause)) {
+    for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
       Result<Entry> entry = co_await TryToJoin();
       if (entry) co_return entry;
       obstacle_ = std::move(entry.error().message);
     }
   }
 
-  // etcd refuses to change its members until they have been connected for five seconds.
+  // etcd may refuse to change its members until they have been connected for five seconds.
   Task<Result<Entry>> TryToJoin() {
-    NEAP_CO_TRY(co_await environment_.consensus().Get("/"));
     // etcd won't start with a stale list, and another member may be joining at the same moment.
     NEAP_CO_TRY(co_await environment_.etcd().AdmitMember(config_.peer));
     co_await io::Sleep(runtime_, kSettlingTime);
-    NEAP_CO_LET(const auto peers, co_await environment_.etcd().AdmitMember(config_.peer));
+    const std::vector<os::EtcdRoster> believed = co_await AskRosters(environment_, config_);
+    NEAP_CO_LET(const os::EtcdRoster roster, co_await environment_.etcd().ReadRoster());
+    const os::EtcdRoster::Member* const own = roster.Find(config_.peer);
+    // It takes its id from the first member that answers, which may know only the old one.
+    if (own == nullptr || own->started() ||
+        (!believed.empty() && !believed.front().Lists({roster.cluster, own->id}))) {
+      co_return Fail(ErrorKind::kUnavailable, "a member has yet to hear that it was let in");
+    }
+    const std::map<NodeName, Address> peers = PeersOf(config_);
     Entry entry;
-    for (const auto& [peer, started] : peers) {
-      const auto known = std::ranges::find(addresses_, peer, [](auto& one) { return one.second; });
-      const NodeName member = known == addresses_.end() ? peer : known->first;
-      if (!started && peer != config_.peer && co_await GoesFirst(peer)) {
+    for (const os::EtcdRoster::Member& listed : roster.members) {
+      const Address& peer = listed.peer;
+      const auto known = std::ranges::find(peers, peer, [](auto& one) { return one.second; });
+      const NodeName member = known == peers.end() ? peer : known->first;
+      if (!listed.started() && peer != config_.peer && co_await GoesFirst(peer)) {
         co_return Fail(ErrorKind::kUnavailable, "{} is joining first", member);
       }
       entry.members.push_back(fmt::format("{}={}", member, peer));
@@ -91,8 +139,7 @@ class Waiting {
   // there. etcd 3.4 puts no limit on that, so two that start together wait for each other for ever.
   // Of those that still wait, the lowest address goes first. One that doesn't may be starting.
   Task<bool> GoesFirst(Address peer) {
-    const bool waits = (co_await dialer_.Call(peer, own_, kAskLimit)).has_value();
-    if (waits) {
+    if (co_await founding_.Waits(peer)) {
       silent_since_.erase(peer);
       co_return peer < config_.peer;
     }
@@ -101,51 +148,26 @@ class Waiting {
   }
 
   Task<Result<Entry>> BeginAfresh() {
-    for (; shares_.size() < addresses_.size(); co_await io::Sleep(runtime_, kAskPause)) {
-      std::vector<Task<Result<Empty>>> calls;
-      for (const auto& [member, address] : addresses_) {
-        if (member != own_.member) calls.push_back(dialer_.Call(address, own_, kAskLimit));
-      }
-      for (const Result<Empty>& other : co_await WhenAll(std::move(calls))) {
-        if (other) Note(*other);
-      }
-    }
-    co_await io::Sleep(runtime_, kLastWords);
-    std::string token = config_.token;
-    for (const auto& [member, share] : shares_) token += share;
+    NEAP_CO_LET(std::string token, co_await founding_.Agree());
     co_return Entry{config_.members, std::move(token)};
-  }
-
-  void Note(const Empty& other) {
-    if (addresses_.contains(other.member)) shares_[other.member] = other.share;
   }
 
   Task<> Remind() {
     for (Duration pause = kQuietWait;; pause = kReminderPause) {
       co_await io::Sleep(runtime_, pause);
-      std::vector<NodeName> others;
-      for (const auto& [member, address] : addresses_) {
-        if (!shares_.contains(member)) others.push_back(member);
-      }
       spdlog::warn(
           "{} has no data, so it waits for a majority of etcd to let it in ({}). If etcd is new, "
-          "or "
-          "most members have lost their data, start {} with an empty folder too",
-          own_.member, obstacle_, fmt::join(others, " and "));
+          "or most members have lost their data, start {} with an empty folder too",
+          config_.name, obstacle_, fmt::join(founding_.Unheard(), " and "));
     }
   }
 
   os::Environment& environment_;
   io::Runtime& runtime_;
   const NodeConfig& config_;
-  const Empty own_;
-  std::map<NodeName, Address> addresses_;
-  std::map<NodeName, std::string> shares_;
+  Founding founding_;
   std::map<Address, Uptime> silent_since_;
   std::string obstacle_;
-  rpc::Handlers handlers_;
-  rpc::Dialer dialer_{runtime_, environment_.network()};
-  rpc::Server server_{runtime_, handlers_};
 };
 
 }  // namespace
@@ -154,6 +176,14 @@ Result<Entry> AwaitEntry(const NodeConfig& config) {
   os::Access access = config.access;
   access.tls = true;  // As etcd's own links are.
   NEAP_LET(const auto environment, os::Environment::Open(access));
+  if (HasEtcdData(config.dir)) {
+    Founding::Forget(config);
+    NEAP_LET(const bool removed, environment->runtime().Run(WasRemoved(*environment, config)));
+    if (!removed) return Entry{config.members};
+    spdlog::warn("etcd has removed the member whose data is in {}, so {} joins as a new one",
+                 config.dir.native(), config.name);
+    NEAP_TRY(EraseData(config.dir));
+  }
   Waiting waiting(*environment, config);
   return environment->runtime().Run(waiting.Run());
 }

@@ -1,0 +1,151 @@
+#include "cli/serve/etcd_founding.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "cli/serve/layout.h"
+#include "os/etcd_roster.h"
+#include "os/files.h"
+
+namespace neap::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Earlier releases don't answer it. They begin as soon as they have all shares, and are followed.
+struct GetToken {
+  static constexpr rpc::Type kType = 120;
+  struct Reply {
+    std::string token;
+  };
+};
+
+// In etcd's own folder, so that it goes when that is emptied.
+fs::path SharesPath(const NodeConfig& config) { return config.dir / "member" / "neap-shares"; }
+
+}  // namespace
+
+// Between members that are waiting. Both sides learn from one call.
+struct Founding::Empty {
+  static constexpr rpc::Type kType = 100;
+  using Reply = Empty;
+  NodeName member;
+  std::string share;
+};
+
+std::map<NodeName, Address> PeersOf(const NodeConfig& config) {
+  std::map<NodeName, Address> peers;
+  for (const std::string& member : config.members) {
+    const std::size_t equals = member.find('=');
+    peers[member.substr(0, equals)] = member.substr(equals + 1);
+  }
+  return peers;
+}
+
+Founding::Founding(os::Environment& environment, const NodeConfig& config)
+    : environment_(environment),
+      runtime_(environment.runtime()),
+      config_(config),
+      peers_(PeersOf(config)),
+      dialer_(runtime_, environment.network()),
+      server_(runtime_, handlers_) {
+  handlers_.On<Empty>([this](rpc::Channel&, Empty other) -> Task<Result<Empty>> {
+    NEAP_CO_TRY(Note(other));
+    co_return Empty{config_.name, shares_.at(config_.name)};
+  });
+  handlers_.On<GetToken>([this](rpc::Channel&, GetToken) -> Task<Result<GetToken::Reply>> {
+    co_return GetToken::Reply{Token()};
+  });
+}
+
+Result<> Founding::Listen() {
+  if (!peers_.contains(config_.name)) {
+    return Fail(ErrorKind::kInvalid, "`members` does not list {}", config_.name);
+  }
+  // Without the file it is as a member that was emptied.
+  const Bytes file(os::ReadFile(SharesPath(config_)).value_or(""));
+  for (const Empty& heard : Decode<std::vector<Empty>>(file).value_or(std::vector<Empty>())) {
+    if (peers_.contains(heard.member)) shares_[heard.member] = heard.share;
+  }
+  if (!shares_.contains(config_.name)) NEAP_TRY(Note({config_.name, NewEtcdToken()}));
+  return server_.Listen(environment_.network(), config_.peer);
+}
+
+Task<Result<std::string>> Founding::Agree() {
+  const auto all_others = [this](std::function<Task<bool>(Address)> ask) -> Task<bool> {
+    std::vector<Task<bool>> calls;
+    for (const auto& [member, peer] : peers_) {
+      if (member != config_.name) calls.push_back(ask(peer));
+    }
+    const std::vector<bool> answers = co_await WhenAll(std::move(calls));
+    co_return std::ranges::count(answers, false) == 0;
+  };
+  for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
+    co_await all_others([this](Address peer) { return Waits(std::move(peer)); });
+    if (!stored_) co_return Failure(stored_.error());
+    const std::string token = Token();
+    if (token.empty()) continue;
+    const bool agreed =
+        co_await all_others([&](Address peer) { return HasToken(std::move(peer), token); });
+    // Meanwhile it may have told another member of a later one.
+    if (agreed && token == Token()) co_return token;
+  }
+}
+
+Task<bool> Founding::Waits(Address peer) {
+  const Empty own{config_.name, shares_.at(config_.name)};
+  const Result<Empty> other = co_await dialer_.Call(peer, own, kMemberAskLimit);
+  if (other) (void)Note(*other);
+  co_return other.has_value();
+}
+
+Task<bool> Founding::HasToken(Address peer, std::string token) {
+  if (const auto told = co_await dialer_.Call(peer, GetToken{}, kMemberAskLimit))
+    co_return told->token == token;
+  const Result<os::EtcdRoster> roster =
+      co_await os::AskRoster(runtime_, environment_.network(), peer, kMemberAskLimit);
+  std::vector<Address> all;
+  for (const auto& [member, address] : peers_) all.push_back(address);
+  const os::EtcdIdentity own = os::FirstIdentity(all, config_.peer, token);
+  if (!roster || roster->cluster != own.cluster) co_return false;
+  if (roster->members.empty()) co_return true;  // It was killed before it logged them.
+  const os::EtcdRoster::Member* const listed = roster->Find(config_.peer);
+  co_return listed != nullptr && listed->id == own.member && !listed->started();
+}
+
+Result<> Founding::Note(const Empty& other) {
+  std::map<NodeName, std::string> shares = shares_;
+  if (peers_.contains(other.member)) shares[other.member] = other.share;
+  if (shares == shares_) return {};
+  std::vector<Empty> all;
+  all.reserve(shares.size());
+  for (const auto& [member, share] : shares) all.push_back({member, share});
+  const fs::path path = SharesPath(config_);
+  stored_ = os::CreatePrivateFolder(path.parent_path()).and_then([&] {
+    return os::WritePrivateFile(path, Encode(all));
+  });
+  if (stored_) shares_ = std::move(shares);
+  return stored_;
+}
+
+std::string Founding::Token() const {
+  if (shares_.size() < peers_.size()) return {};
+  std::string token = config_.token;
+  for (const auto& [member, share] : shares_) token += share;
+  return token;
+}
+
+std::vector<NodeName> Founding::Unheard() const {
+  std::vector<NodeName> unheard;
+  for (const auto& [member, peer] : peers_) {
+    if (member != config_.name && !dialer_.IsOpen({peer})) unheard.push_back(member);
+  }
+  return unheard;
+}
+
+void Founding::Forget(const NodeConfig& config) {
+  std::error_code absent;
+  fs::remove(SharesPath(config), absent);
+}
+
+}  // namespace neap::cli

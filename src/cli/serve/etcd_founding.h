@@ -1,0 +1,62 @@
+// cli/serve/etcd_founding.h: how members that all have no data agree to begin one etcd.
+//
+// Its token is made of a random share from each. A member stores the shares that it has heard, so a
+// restart changes nothing. It begins only once every other has the same token, or already runs the
+// etcd of that token. So no two begin with different tokens, and one that has begun leaves the rest
+// all that they need to follow.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cli/serve/node_config.h"
+#include "os/environment.h"
+#include "rpc/dialer.h"
+#include "rpc/server.h"
+
+namespace neap::cli {
+
+// For one member's question to another, and between its rounds of them.
+inline constexpr Duration kMemberAskLimit = 1500ms;
+inline constexpr Duration kMemberAskPause = 100ms;
+
+// The peer addresses in a member's config.
+[[nodiscard]] std::map<NodeName, Address> PeersOf(const NodeConfig& config);
+
+class Founding {
+ public:
+  Founding(os::Environment& environment, const NodeConfig& config);
+
+  // From then on it answers the others, at its peer address.
+  Result<> Listen();
+  // Returns the token once this member may begin with it.
+  Task<Result<std::string>> Agree();
+
+  // Whether the member there has no data, and has yet to turn into etcd.
+  Task<bool> Waits(Address peer);
+  // The others that are not seen to wait.
+  [[nodiscard]] std::vector<NodeName> Unheard() const;
+
+  // For a member that has data. If it lost its log, it must not begin the same etcd again.
+  static void Forget(const NodeConfig& config);
+
+ private:
+  struct Empty;
+
+  Result<> Note(const Empty& other);
+  // Empty until all have been heard.
+  [[nodiscard]] std::string Token() const;
+  Task<bool> HasToken(Address peer, std::string token);
+
+  os::Environment& environment_;
+  io::Runtime& runtime_;
+  const NodeConfig& config_;
+  const std::map<NodeName, Address> peers_;
+  std::map<NodeName, std::string> shares_;  // As stored.
+  Result<> stored_;
+  rpc::Handlers handlers_;
+  rpc::Dialer dialer_;
+  rpc::Server server_;
+};
+
+}  // namespace neap::cli
