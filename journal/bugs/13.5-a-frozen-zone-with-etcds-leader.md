@@ -15,7 +15,7 @@ A shorter limit on calls was passed over, since a busy etcd would then never fin
 
 A test of this fix froze two neighbours of five members, and databases stopped for 5.5 s (22.171). Only the next member was checked. Now all are.
 
-A member that freezes and does not lead still costs 0.8 s. That is 20.49, which is open.
+A member that freezes and does not lead still cost 0.8 s. That was [20.49](20.49-a-follower-frozen-with-the-host.md).
 
 **Why it was missed.** The simulation has no members of etcd.
 

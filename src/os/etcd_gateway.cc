@@ -21,6 +21,11 @@ constexpr Duration kProbeLimit = 1s;
 constexpr Duration kSuspicion = 400ms;
 // While that call waits, a member that failed its check is checked again this often.
 constexpr Duration kRecheck = 150ms;
+// A member that has been silent for so long is checked before it is given a call. It is less than
+// it takes to notice a frozen host, which may have been on the same machine.
+constexpr Duration kQuiet = 500ms;
+// While no member has passed that check, one more is checked this often.
+constexpr Duration kNextCheck = 100ms;
 constexpr Duration kAskLimit = 2s;
 constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
@@ -203,7 +208,41 @@ EtcdGateway::Line EtcdGateway::Open(std::size_t endpoint) {
   return {std::make_unique<HttpSocket>(std::move(stream)), endpoint, guard};
 }
 
+// A call waits long for a frozen member, since it may be large, or not safe to repeat. A check need
+// not. Checks use idle lines where there are any, so a slow etcd is not made slower by handshakes.
+Task<> EtcdGateway::PreferMemberThatAnswers() {
+  if (endpoints_.size() == 1 || cluster_.empty()) co_return;
+  const auto next_member = [this] { return idle_.empty() ? current_ : idle_.back().endpoint; };
+  const auto is_quiet = [&] { return runtime_.Now() - last_heard_[next_member()] >= kQuiet; };
+  const std::size_t first = next_member();
+  for (std::size_t turn = 0; turn < endpoints_.size() && is_quiet(); ++turn) {
+    const std::shared_ptr<Result<>> check = BeginCheck((first + turn) % endpoints_.size());
+    const Uptime until = runtime_.Now() + kNextCheck;
+    while (is_quiet() && check->has_value() && runtime_.Now() < until)
+      co_await io::WaitAtMost(runtime_, until - runtime_.Now(), lines_changed_);
+  }
+  if (!is_quiet() && next_member() != first) current_ = next_member();
+}
+
+std::shared_ptr<Result<>> EtcdGateway::BeginCheck(std::size_t endpoint) {
+  std::erase_if(idle_, [](const Line& line) { return line.socket->closed(); });
+  const auto idle = std::ranges::find(idle_, endpoint, &Line::endpoint);
+  if (idle == idle_.end()) return BeginDial(endpoint);
+  Line line = std::move(*idle);
+  idle_.erase(idle);
+  auto outcome = std::make_shared<Result<>>();
+  scope_.Spawn(Check(std::move(line), outcome));
+  return outcome;
+}
+
+Task<> EtcdGateway::Check(Line line, std::shared_ptr<Result<>> outcome) {
+  *outcome = co_await io::WithTimeout(runtime_, kDialLimit, Probe(line));
+  if (*outcome) Keep(std::move(line));
+  lines_changed_.NotifyAll();
+}
+
 Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
+  co_await PreferMemberThatAnswers();
   for (std::size_t left = endpoints_.size();; --left) {
     const std::size_t endpoint = current_;
     const Uptime soon = runtime_.Now() + kProbeLimit;
@@ -292,7 +331,8 @@ Task<> EtcdGateway::Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome
 }
 
 void EtcdGateway::Keep(Line line) {
-  if (idle_.size() < kMaxIdleLines) idle_.push_back(std::move(line));
+  if (idle_.size() == kMaxIdleLines) idle_.erase(idle_.begin());
+  idle_.push_back(std::move(line));
   lines_changed_.NotifyAll();
 }
 

@@ -80,6 +80,9 @@ class EtcdGateway {
   Task<Error> ReadStream(Line& line, Duration silence,
                          const std::function<Result<>(const Json&)>& receive);
   Task<Error> OnceCheckFails(std::size_t endpoint);
+  Task<> PreferMemberThatAnswers();
+  std::shared_ptr<Result<>> BeginCheck(std::size_t endpoint);
+  Task<> Check(Line line, std::shared_ptr<Result<>> outcome);
   Task<Result<Line>> Acquire(Uptime deadline);
   Task<Result<Line>> AwaitLine(std::size_t endpoint, Uptime until);
   Task<> Dial(std::size_t endpoint, std::shared_ptr<Result<>> outcome);
@@ -98,8 +101,8 @@ class EtcdGateway {
   io::Runtime& runtime_;
   Network& network_;
   const std::vector<Endpoint> endpoints_;
-  std::size_t current_;  // The member to dial.
-  std::vector<Line> idle_;
+  std::size_t current_;     // The member to dial.
+  std::vector<Line> idle_;  // The last to have answered is last, and is used first.
   std::map<std::size_t, std::shared_ptr<Result<>>> dials_;  // One to a member at most.
   std::map<std::size_t, Uptime> dialled_;                   // When each of those began.
   Signal lines_changed_;

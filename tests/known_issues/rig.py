@@ -154,9 +154,3 @@ class Rig(Cluster):
 def within(seconds, attempt, pause=0.3):
     with contextlib.suppress(Failed):
         return wait_for(attempt, seconds, "", pause)
-
-
-def swap(one, other):
-    os.rename(one, one + "~")
-    os.rename(other, one)
-    os.rename(one + "~", other)

@@ -95,6 +95,13 @@ struct EtcdTest : OsTest {
     RunUntil(runtime(), [&] { return runtime().Run(Add(key, "v")).has_value(); });
   }
 
+  // Has them all hear from their members at once, so that none checks its own before the next call.
+  void Refresh(std::list<Etcd>& clients) const {
+    std::vector<Task<Result<Etcd::Value>>> reads;
+    for (Etcd& client : clients) reads.push_back(client.Get("any"));
+    runtime().Run(WhenAll(std::move(reads)));
+  }
+
   Task<> Watch(std::string prefix, io::Consensus::Moment after) {
     watch_ended = co_await etcd().Watch(prefix, after, [this](const Item& item) {
       watched.push_back(item.key + "=" + item.value.value_or("gone"));
@@ -329,6 +336,7 @@ TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
                                           std::vector<Endpoint>{{frozen.client}, {next.client}});
       RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
     }
+    Refresh(clients);
     frozen.process.Send(SIGSTOP);
     std::this_thread::sleep_for(100ms);
     std::vector<Task<Result<Swapped>>> swaps;
@@ -354,6 +362,7 @@ TEST_F(EtcdTest, SoItDoesIfTheMemberAfterItIsFrozenToo) {
       Etcd& client = clients.emplace_back(runtime(), environment->network(), endpoints);
       RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
     }
+    Refresh(clients);
     frozen.process.Send(SIGSTOP);
     std::this_thread::sleep_for(100ms);
     std::vector<Task<Result<Swapped>>> swaps;
@@ -364,6 +373,30 @@ TEST_F(EtcdTest, SoItDoesIfTheMemberAfterItIsFrozenToo) {
     frozen.process.Send(SIGCONT);
   }
   EXPECT_GT(left, 15);
+}
+
+// Bug 20.49.
+TEST_F(EtcdTest, AWriteIsNotGivenToAMemberThatFrozeAWhileAgo) {
+  StartCluster(3);
+  // Each turn tries another member, until one that does not lead is frozen.
+  bool all_answered = false;
+  for (std::size_t turn = 0; turn < 3 * members.size() && !all_answered; ++turn) {
+    const Member& frozen = members[turn % members.size()];
+    const std::vector<Endpoint> endpoints{{frozen.client},
+                                          {members[(turn + 1) % members.size()].client}};
+    std::list<Etcd> clients;
+    while (clients.size() < 16) {
+      Etcd& client = clients.emplace_back(runtime(), environment->network(), endpoints);
+      RunUntil(runtime(), [&] { return runtime().Run(client.Get("any")).has_value(); });
+    }
+    frozen.process.Send(SIGSTOP);
+    std::this_thread::sleep_for(700ms);
+    all_answered = std::ranges::all_of(clients, [&](Etcd& client) {
+      return runtime().Run(client.Swap({"a", std::nullopt}, {{"a", "1"}})).has_value();
+    });
+    frozen.process.Send(SIGCONT);
+  }
+  EXPECT_TRUE(all_answered);
 }
 
 TEST_F(EtcdTest, AWriteThatWasPassedToAFrozenLeaderEndsOnceThereIsAnother) {
