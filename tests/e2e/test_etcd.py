@@ -179,11 +179,11 @@ def test_a_dead_member_and_an_alarm_are_reported(cluster):
     wait_until(lambda: "NOSPACE" in "".join(etcd_findings(cluster)))
 
 
-def test_doctor_names_a_certificate_of_etcd_that_is_ending(start_cluster, tmp_path):
+def test_doctor_names_a_certificate_of_etcd_that_is_ending(start_cluster, tmp_path, port):
     cluster = start_cluster("--workers", 0)
     shutil.copytree(cluster.dir / "credentials", tmp_path / "authority")
     neap("init", "--dir", tmp_path, "--etcd", MACHINES[0], "--hosts", MACHINES[0],
-         "--workers", MACHINES[0])
+         "--workers", MACHINES[0], "--port", port)
     neap("credentials", "renew", "--dir", tmp_path, "--valid-for", "1d")
     cluster.kill("etcd-0")
     with serving(cluster.dir / "config/etcd-0.toml",

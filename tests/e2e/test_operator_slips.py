@@ -157,18 +157,19 @@ def test_a_create_that_is_killed_can_be_run_again(cluster):
         raise KnownBug(done.stderr)
 
 
-@pytest.mark.xfail(reason="bug 21.46: no command gives a moved host a certificate",
-                   raises=KnownBug, strict=True)
 def test_tenants_can_reach_a_moved_host_over_tls(deploy, port):  # noqa: F811
+    """Bug 21.46."""
     fleet, new = deploy(True), "127.0.0.4"
     fleet.restart("host-2", "--client-tls", "true", "--client", f"{new}:{port + 20}",
                   "--http", f"{new}:{port + 21}", "--peer", f"{new}:{port + 22}")
     wait_until(lambda: (f"{new}:{port + 20}", "up") in [
         (host["client"], host["state"]) for host in fleet.cluster.json("host", "list")], 120)
     neap("credentials", "renew", "--dir", fleet.site)
-    if not os.path.exists(fleet.site / "machines" / new):
-        raise KnownBug(f"nothing was issued for {new}")
     shutil.copytree(fleet.site / "machines" / new / "credentials",
                     fleet.site / "machines" / MACHINES[2] / "credentials", dirs_exist_ok=True)
     fleet.copy_out(MACHINES[2])
     assert shakes_hands((new, port + 20), fleet.cluster.authority, new)
+
+    neap("credentials", "rotate", "--dir", fleet.site)
+    assert len({(fleet.site / "machines" / machine / "credentials/ca.pem").read_text()
+                for machine in (new, MACHINES[0])}) == 1

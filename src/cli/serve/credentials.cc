@@ -4,10 +4,12 @@
 #include <array>
 
 #include "admin/survey.h"
+#include "catalog/directory.h"
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/site.h"
+#include "os/address.h"
 #include "os/credentials.h"
 #include "os/environment.h"
 #include "os/rotation.h"
@@ -17,6 +19,8 @@ namespace neap::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kCatalogLimit = 5s;
 
 struct CredentialsOptions {
   std::string dir;
@@ -60,6 +64,27 @@ Result<> CheckAllAccept(const fs::path& authority, const ClusterFile& file) {
               fmt::join(deaf, ", "));
 }
 
+// The machines that nodes serve at by the catalog's account, and that the site does not list.
+Result<std::set<std::string>> FindOtherMachines(const Site& site) {
+  NEAP_LET(const ClusterFile cluster, ReadClusterFile(site.cluster_file()));
+  NEAP_LET(const auto environment, os::Environment::Open(cluster.access));
+  os::Runtime& runtime = environment->runtime();
+  NEAP_TRY(runtime.Run(environment->consensus().Get("/")));  // A Directory would not say why.
+  catalog::Directory directory(runtime, environment->consensus());
+  const auto read = [&]() -> Task<Result<>> {
+    co_await directory.WaitReady();
+    co_return {};
+  };
+  NEAP_TRY(runtime.Run(io::WithTimeout(runtime, kCatalogLimit, read())));
+  std::set<std::string> machines;
+  for (const auto& [name, node] : directory.nodes()) {
+    const auto address = os::SplitAddress(node.client.empty() ? node.peer : node.client);
+    if (address && CheckMachine(address->host)) machines.insert(address->host);
+  }
+  for (const ClusterFile::Node& node : cluster.nodes) machines.erase(MachineOf(node));
+  return machines;
+}
+
 std::string CopyAdvice(const Site& site) {
   return fmt::format(
       "Copy {}/credentials to /etc/neap on each machine, at any pace. Nodes take them up within "
@@ -70,8 +95,17 @@ std::string CopyAdvice(const Site& site) {
 Result<> Renew(const CredentialsOptions& options) {
   const Site site(options.dir);
   NEAP_LET(const ClusterFile cluster, site.Read());
-  NEAP_TRY(site.Reissue(cluster, site.authority(), options.lifetime));
-  const std::string advice = CopyAdvice(site);
+  // It must work without the catalog, whose own certificates may have ended.
+  const Result<std::set<std::string>> others = FindOtherMachines(site);
+  NEAP_TRY(site.Reissue(cluster, others.value_or(std::set<std::string>()), site.authority(),
+                        options.lifetime));
+  std::string advice = CopyAdvice(site);
+  if (!others) {
+    advice += fmt::format(
+        "The catalog could not be read ({}). If a node has been moved to another machine, run this "
+        "again once it can.\n",
+        others.error().message);
+  }
   PrintResult(options.json, {{"valid_for_s", ToSeconds(options.lifetime)}, {"advice", advice}},
               fmt::format("Every machine has a new certificate, for {}.\n{}",
                           FormatDuration(options.lifetime), advice));
@@ -94,7 +128,8 @@ Result<> Rotate(const CredentialsOptions& options) {
   NEAP_LET(const os::Rotation step, os::RotationOf(site.authority()));
   NEAP_TRY(os::PrepareNextStep(site.authority(), next));
   NEAP_TRY(CheckAllAccept(next, cluster));
-  NEAP_TRY(site.Reissue(cluster, next, options.lifetime));
+  NEAP_LET(const std::set<std::string> others, FindOtherMachines(site));
+  NEAP_TRY(site.Reissue(cluster, others, next, options.lifetime));
   NEAP_TRY(os::TakeNextStep(site.authority(), next));
   const auto done = static_cast<std::size_t>(step);
   const auto [effect, then] = kSteps.at(done);

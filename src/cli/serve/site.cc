@@ -40,9 +40,11 @@ Result<> Site::Write(const ClusterFile& cluster) const {
   return WriteClusterFile(cluster_file(), cluster);
 }
 
-Result<> Site::Reissue(const ClusterFile& cluster, const fs::path& issuer,
-                       Duration lifetime) const {
-  for (const auto& [folder, names] : Members(cluster)) {
+Result<> Site::Reissue(const ClusterFile& cluster, const std::set<std::string>& others,
+                       const fs::path& issuer, Duration lifetime) const {
+  auto members = Members(cluster);
+  for (const std::string& machine : others) members[FolderOf(machine)] = {machine};
+  for (const auto& [folder, names] : members) {
     NEAP_TRY(os::IssueCredentials(issuer, folder / kCredentialsFolder, names, lifetime));
   }
   return {};

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,9 +31,9 @@ class Site {
   // Gives the cluster file to each machine and to the operator, and credentials to any that has
   // none, or had no node until now.
   Result<> Write(const ClusterFile& cluster) const;
-  // Gives them all new credentials.
-  Result<> Reissue(const ClusterFile& cluster, const std::filesystem::path& issuer,
-                   Duration lifetime) const;
+  // Gives them all new credentials, and likewise the `others`, which nodes have moved to.
+  Result<> Reissue(const ClusterFile& cluster, const std::set<std::string>& others,
+                   const std::filesystem::path& issuer, Duration lifetime) const;
 
  private:
   // Each machine's folder and the operator's, with the names that its certificate bears.
