@@ -15,4 +15,4 @@ So for each host that neither answers nor refuses a call, the migration counts o
 
 **Why it was missed.** The simulation runs no earlier release.
 
-**Test.** `test_a_host_that_was_only_paused_for_the_migration_exits`, with the real 0.2.
+**Test.** `test_hosts_that_were_only_paused_for_the_migration_exit` passes with the real 0.2, and is expected to fail with the real 0.1.

@@ -21,4 +21,5 @@ That left two things. Its nodes don't exit, so its `neap up` failed only after t
 - On other machines with a lost catalog, 0.1 can still start. Entries for the nodes of the cluster file would stop it, but would also make the catalog look new rather than lost.
   So that is made harmless instead: a host that finds its folder at format 1 moves `neap/upgraded` up to the latest database there, and purges of those allow for unknown backups.
 
-**Tests.** `test_version_01_cannot_run_a_cluster_that_has_been_migrated` and `test_purges_allow_for_version_01_after_a_migration_without_a_catalog`, with the real 0.1. The simulation runs no earlier release.
+**Tests.** `test_version_01_cannot_run_a_cluster_that_has_been_migrated` and `test_purges_allow_for_version_01_after_a_migration_without_a_catalog`, with the real 0.1.
+`test_version_01_cannot_run_a_cluster_that_was_migrated_without_a_catalog` is expected to fail. The simulation runs no earlier release.

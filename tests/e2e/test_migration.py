@@ -25,6 +25,10 @@ DATA = {f"key-{i:04}".encode(): os.urandom(60) * 2 for i in range(4000)}
 only_02 = pytest.mark.parametrize("version", ["0.2"], indirect=True)
 
 
+class KnownBug(AssertionError):
+    """Only the one check that shows an open bug raises this."""
+
+
 @contextlib.contextmanager
 def running(version):
     """The harness runs that release meanwhile."""
@@ -136,16 +140,27 @@ def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, versi
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("version", ["0.2"], indirect=True)
-def test_a_host_that_was_only_paused_for_the_migration_exits(old, tmp_path):
-    """Bug 12.44. A service manager then starts it from the new package."""
-    described = as_on_real_machines(old, tmp_path)
-    old.kill("host-0", "host-1", "worker-0")
-    old.pause("host-2")
+@pytest.mark.parametrize("version", ["0.2", pytest.param("0.1", marks=pytest.mark.xfail(
+    reason="bug 12.44: nothing makes a host of 0.1 exit", raises=KnownBug, strict=True))],
+    indirect=True)
+def test_hosts_that_were_only_paused_for_the_migration_exit(old, version, tmp_path):
+    """Bug 12.44. A service manager then starts them from the new package."""
+    described, paused = as_on_real_machines(old, tmp_path), ["host-1", "host-2"]
+    old.pause(*old.names("host"))
+    old.kill("host-0", "worker-0")
     neap("upgrade", "--offline", "--all-stopped", "--cluster", described)
-    old.resume("host-2")
-    wait_until(lambda: not is_running(old.node("host-2")["pid"]))
-    assert "so this process gives way" in old.log("host-2")
+    old.resume(*paused)
+    try:
+        wait_until(lambda: not any(is_running(old.node(host)["pid"]) for host in paused),
+                   20 if version == "0.1" else 60)
+    except TimeoutError as error:
+        raise KnownBug("they still run") from error
+    assert version == "0.1" or all("so this process gives way" in old.log(host) for host in paused)
+    with contextlib.ExitStack() as nodes:
+        for host in old.names("host"):
+            node = nodes.enter_context(subprocess.Popen([NEAP, *serve(old, host)]))
+            nodes.callback(node.kill)
+        wait_until(lambda: old.json("db", "show", "acme")["state"] == "serving")
 
 
 def test_on_real_machines_the_operator_vouches_for_silent_nodes(old, tmp_path):
@@ -288,6 +303,24 @@ def test_purges_allow_for_version_01_after_a_migration_without_a_catalog(old, ve
     neap("upgrade", "--offline", "--dir", old.dir)
     old.up()
     assert "every copy" not in old.run("db", "purge", "later", "--wait").stdout
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="bug 20.27: an empty catalog has nothing that keeps 0.1 out",
+                   raises=KnownBug, strict=True)
+@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+def test_version_01_cannot_run_a_cluster_that_was_migrated_without_a_catalog(old, version):
+    with running(version):
+        old.down()
+    shutil.rmtree(old.node("etcd-0")["dir"])
+    on_another_machine = old.file.read_text()
+    neap("upgrade", "--offline", "--dir", old.dir)
+    old.file.write_text(on_another_machine)
+    with running(version):
+        neap("up", "--dir", old.dir, "--detach", check=False)
+        old.run("catalog", "rebuild", check=False)
+        if old.run("db", "create", "later", check=False).returncode == 0:
+            raise KnownBug("0.1 created a database")
 
 
 def begin_queues(cluster):
