@@ -7,7 +7,10 @@ At its next start the other's label did not list that id, so it gave the folder 
 
 **Cause.** `Volumes::CallRoll` takes a label that it can't read for one that lists no folder.
 
-**Fix.** The second of these. If the catalog knows nothing of the host, a log in the unlabelled folder shows that it is not new; a test of the first fix found that gap, as 22.64. The host then has no folder, and exits, as it would have done without that one had it read the other's label.
+**Fix.** The host declines a folder with no label while no label can be read and one folder has failed, unless the catalog shows that it had at most one folder. It then has no folder, and exits, as it would have done without that one had it read the other's label.
+
+The second option below came first, and failed twice where the catalog was lost. A log in the unlabelled folder was then taken to show that the host is not new (22.64), but a bare mount point has none.
+The first option's drawback is small, since a host that starts without one of its folders takes no new replicas anyway.
 
 | option | drawback |
 | --- | --- |
@@ -15,6 +18,6 @@ At its next start the other's label did not list that id, so it gave the folder 
 | The same, only if the catalog's `Folders` has several for this host | A lost catalog shows nothing |
 | At the next start, accept the folder if the catalog says that the host last ran on it | `Volumes::Open` must work without the catalog |
 
-**Cost.** A host whose one disk is dead and whose other is blank needs the dead one left out of `dir`, and says so. With the catalog lost too, it can't be told from a new host, and takes the blank one.
+**Cost.** A host whose one disk is dead and whose other is blank needs the dead one left out of `dir`, and says so. That holds for a new host too.
 
-**Test.** `Folders.OneWithNoLabelIsNotTakenWhileTheOthersCannotBeRead` and `NorIfTheCatalogIsLost`.
+**Tests.** `Folders.OneWithNoLabelIsNotTakenWhileTheOthersCannotBeRead`, `NorIfTheCatalogIsLost` and `NorABlankOneIfTheCatalogIsLost`.

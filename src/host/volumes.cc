@@ -8,7 +8,6 @@
 
 #include "base/rare.h"
 #include "catalog/folder_history.h"
-#include "host/old_folder.h"
 
 namespace neap::host {
 namespace {
@@ -116,17 +115,10 @@ Task<bool> Volumes::MayBeUnlisted(Replicas& replicas) {
     co_return false;
   const Context& any = replicas.context();
   const auto known = co_await catalog::ReadFolders(any.catalog.consensus(), any.self);
-  if (!known) co_return true;
+  // A host that the catalog does not know may be new, or the catalog may have been lost.
+  if (!known || !known->has_value()) co_return true;
   const auto kept = [this](FolderId id) { return std::ranges::count(given_up_, id) == 0; };
-  if (known->has_value()) co_return std::ranges::count_if((*known)->used, kept) > 1;
-  // The host is new, or the catalog was lost. A new one has no log.
-  for (const Context& context : replicas.contexts()) {
-    if (context.failure) continue;
-    const auto log =
-        co_await io::WithTimeout(runtime_, kLabelLimit, ReadLogFormat(of(context).disk));
-    if (!log || log->has_value()) co_return true;
-  }
-  co_return false;
+  co_return std::ranges::count_if((*known)->used, kept) > 1;
 }
 
 Result<> Volumes::CallRoll() {

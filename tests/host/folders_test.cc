@@ -155,6 +155,17 @@ TEST_F(Folders, NorIfTheCatalogIsLost) {
   EXPECT_THAT(disk(1).Paths(), Not(Contains(kLabelPath)));
 }
 
+// Bug 20.44. It may be the bare mount point of the host's own.
+TEST_F(Folders, NorABlankOneIfTheCatalogIsLost) {
+  cluster.machine(0).Kill();
+  Break(disk(0));
+  world.consensus().Wipe();
+  Restart({0, 2});
+  world.RunFor(2min);
+  EXPECT_THAT(cluster.exit(0), HasSubstr("has no label"));
+  EXPECT_THAT(disk(2).Paths(), Not(Contains(kLabelPath)));
+}
+
 TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   Break(disk(1));
   EXPECT_LT(WriteFor("beta", 5s), 1s);
