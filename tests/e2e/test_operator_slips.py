@@ -1,6 +1,5 @@
 """The operator's commands after a slip or a mishap: a copied folder, a lost link, a silent host."""
 
-import os
 import shutil
 import socket
 import ssl
