@@ -11,6 +11,7 @@ The same fault had a second form. Once one member had turned into etcd it no lon
 
 - A member stores the shares that it has heard before it answers, so a restart changes nothing.
 - It begins only once each other member tells it the same token, or runs the etcd of that token, in which its own id has never served. Its own token must not change while it asks.
+  One such etcd is enough if this process drew its own share, since it then can't have served and lost its log.
 
 Two members can't begin with different tokens: each would have told the other's token before it began to ask about its own, and so each would have asked first.
 A running etcd is recognised by the ids that it derives from its token, which its peer port shows without a quorum.
@@ -22,7 +23,10 @@ A running etcd is recognised by the ids that it derives from its token, which it
 | Only store the shares | A member that is emptied again, or whose disk is mounted late, still draws another |
 | A fixed token | Nodes could not tell the new etcd from the old |
 
-**Cost.** A few synced writes before a member's first start. The last members begin a few tenths of a second after the first.
+**Wrong guess.** At first every member needed every other's word, and began at once. Two were then often serving before the third had begun, and if one of them died just then, the third waited for it.
+`test_a_member_is_given_another_machine` showed that once in ten runs.
+
+**Cost.** A few synced writes before a member's first start. A new etcd of several members begins 0.15 s later. If one dies just as it begins, the others may wait until it is back.
 
 **What is left.** If a member is emptied once one has begun, and tells its new share to the rest before a majority has begun, they wait. All must then be emptied again, as their logs say.
 Members of earlier releases begin by the old rule, and those of this one follow them.

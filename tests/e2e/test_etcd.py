@@ -108,9 +108,20 @@ def test_etcd_begins_though_most_members_restart_once_one_has_begun(cluster, ser
     (tmp_path / "etcd").chmod(0o700)
     empty(cluster, *MEMBERS)
     serve("etcd-0")
-    others = [serve(name, env=os.environ | {"PATH": str(tmp_path)}) for name in MEMBERS[1:]]
-    wait_until(lambda: all(other.poll() is not None for other in others))
-    for name in MEMBERS[1:]:
+    with socket.socket() as closed:
+        # The others answer etcd-0 but can't call it, so it is the first to begin.
+        closed.bind(("127.0.0.1", 0))
+        config = cluster.dir / "config"
+        settings = {name: (config / f"{name}.toml").read_text() for name in MEMBERS[1:]}
+        for name, text in settings.items():
+            (config / f"{name}.toml").write_text(text.replace(
+                cluster.node("etcd-0")["peer"], f"127.0.0.1:{closed.getsockname()[1]}"))
+        others = [serve(name, env=os.environ | {"PATH": str(tmp_path)}) for name in settings]
+        wait_until(lambda: Path(cluster.node("etcd-0")["dir"], "member/wal").exists())
+        for other in others:
+            stop(other)
+    for name, text in settings.items():
+        (config / f"{name}.toml").write_text(text)
         serve(name)
     wait_until(lambda: members_up(cluster) == 3)
 

@@ -12,6 +12,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// It answers for so long after it has agreed, so that as a rule all begin together.
+constexpr Duration kLastWords = 2 * kMemberAskPause;
+
 // Earlier releases don't answer it. They begin as soon as they have all shares, and are followed.
 struct GetToken {
   static constexpr rpc::Type kType = 120;
@@ -67,28 +70,33 @@ Result<> Founding::Listen() {
   for (const Empty& heard : Decode<std::vector<Empty>>(file).value_or(std::vector<Empty>())) {
     if (peers_.contains(heard.member)) shares_[heard.member] = heard.share;
   }
-  if (!shares_.contains(config_.name)) NEAP_TRY(Note({config_.name, NewEtcdToken()}));
+  drew_share_ = !shares_.contains(config_.name);
+  if (drew_share_) NEAP_TRY(Note({config_.name, NewEtcdToken()}));
   return server_.Listen(environment_.network(), config_.peer);
 }
 
 Task<Result<std::string>> Founding::Agree() {
-  const auto all_others = [this](std::function<Task<bool>(Address)> ask) -> Task<bool> {
-    std::vector<Task<bool>> calls;
+  const auto ask_others = [this](auto ask) {
+    std::vector<decltype(ask(Address()))> calls;
     for (const auto& [member, peer] : peers_) {
       if (member != config_.name) calls.push_back(ask(peer));
     }
-    const std::vector<bool> answers = co_await WhenAll(std::move(calls));
-    co_return std::ranges::count(answers, false) == 0;
+    return WhenAll(std::move(calls));
   };
   for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
-    co_await all_others([this](Address peer) { return Waits(std::move(peer)); });
+    co_await ask_others([this](Address peer) { return Waits(std::move(peer)); });
     if (!stored_) co_return Failure(stored_.error());
     const std::string token = Token();
     if (token.empty()) continue;
-    const bool agreed =
-        co_await all_others([&](Address peer) { return HasToken(std::move(peer), token); });
-    // Meanwhile it may have told another member of a later one.
-    if (agreed && token == Token()) co_return token;
+    const std::vector<Answer> answers =
+        co_await ask_others([&](Address peer) { return AskAbout(std::move(peer), token); });
+    if (token != Token()) continue;  // Meanwhile it may have told another member of a later one.
+    const bool begun = std::ranges::count(answers, Answer::kRunsIt) > 0;
+    // Under a share that this process drew, it can't have served and lost its log.
+    if (std::ranges::count(answers, Answer::kNone) > 0 && !(begun && drew_share_)) continue;
+    agreed_ = true;
+    if (!begun && !answers.empty()) co_await io::Sleep(runtime_, kLastWords);
+    co_return token;
   }
 }
 
@@ -99,24 +107,27 @@ Task<bool> Founding::Waits(Address peer) {
   co_return other.has_value();
 }
 
-Task<bool> Founding::HasToken(Address peer, std::string token) {
+Task<Founding::Answer> Founding::AskAbout(Address peer, std::string token) {
   if (const auto told = co_await dialer_.Call(peer, GetToken{}, kMemberAskLimit))
-    co_return told->token == token;
+    co_return told->token == token ? Answer::kHasIt : Answer::kNone;
   const Result<os::EtcdRoster> roster =
       co_await os::AskRoster(runtime_, environment_.network(), peer, kMemberAskLimit);
   std::vector<Address> all;
+  all.reserve(peers_.size());
   for (const auto& [member, address] : peers_) all.push_back(address);
   const os::EtcdIdentity own = os::FirstIdentity(all, config_.peer, token);
-  if (!roster || roster->cluster != own.cluster) co_return false;
-  if (roster->members.empty()) co_return true;  // It was killed before it logged them.
+  if (!roster || roster->cluster != own.cluster) co_return Answer::kNone;
+  if (roster->members.empty()) co_return Answer::kRunsIt;  // It was killed before it logged them.
   const os::EtcdRoster::Member* const listed = roster->Find(config_.peer);
-  co_return listed != nullptr && listed->id == own.member && !listed->started();
+  const bool unused = listed != nullptr && listed->id == own.member && !listed->started();
+  co_return unused ? Answer::kRunsIt : Answer::kNone;
 }
 
 Result<> Founding::Note(const Empty& other) {
   std::map<NodeName, std::string> shares = shares_;
   if (peers_.contains(other.member)) shares[other.member] = other.share;
   if (shares == shares_) return {};
+  if (agreed_) return Fail(ErrorKind::kUnavailable, "{} is beginning etcd", config_.name);
   std::vector<Empty> all;
   all.reserve(shares.size());
   for (const auto& [member, share] : shares) all.push_back({member, share});

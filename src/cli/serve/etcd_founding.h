@@ -1,9 +1,8 @@
 // cli/serve/etcd_founding.h: how members that all have no data agree to begin one etcd.
 //
 // Its token is made of a random share from each. A member stores the shares that it has heard, so a
-// restart changes nothing. It begins only once every other has the same token, or already runs the
-// etcd of that token. So no two begin with different tokens, and one that has begun leaves the rest
-// all that they need to follow.
+// restart changes nothing. The first begins only once every other has the same token, and the rest
+// may follow an etcd of their own token. So no two begin with different tokens.
 #pragma once
 
 #include <map>
@@ -42,11 +41,12 @@ class Founding {
 
  private:
   struct Empty;
+  enum class Answer : std::uint8_t { kNone, kHasIt, kRunsIt };  // About a token.
 
   Result<> Note(const Empty& other);
   // Empty until all have been heard.
   [[nodiscard]] std::string Token() const;
-  Task<bool> HasToken(Address peer, std::string token);
+  Task<Answer> AskAbout(Address peer, std::string token);
 
   os::Environment& environment_;
   io::Runtime& runtime_;
@@ -54,6 +54,8 @@ class Founding {
   const std::map<NodeName, Address> peers_;
   std::map<NodeName, std::string> shares_;  // As stored.
   Result<> stored_;
+  bool drew_share_ = false;
+  bool agreed_ = false;  // The shares no longer change.
   rpc::Handlers handlers_;
   rpc::Dialer dialer_;
   rpc::Server server_;
