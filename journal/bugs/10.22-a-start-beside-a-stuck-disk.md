@@ -14,9 +14,18 @@ until an operator restarts the host. After a power loss that could befall a whol
 **Narrowed.** The minute was really 80 s, and 20 s more for each further disk that was stuck. Each folder in turn first had 20 s in which to make room, and the minute began afterwards.
 They now make room side by side, and the minute counts from when the disk stuck. The test is `Folders.ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll`.
 
-**Weighed.** Going on after 3 s, and starting again once the late disk answers, as [a mended folder](5.5-folder-given-up-for-good.md) has it do. After a power loss every host with a slow disk would then
-close its tenants' connections and hold its elections twice, within the 20 s in which the fleet must serve. That is a cost to sound fleets, for the sake of a host with a stuck disk.
+**Tried again.** Going on after 3 s, and starting again once the late disk answers, as [a mended folder](5.5-folder-given-up-for-good.md) has it do. It was built, and the expected failure passed. In the simulation:
 
-**What would fix it.** Letting a folder join a host that is already running, and settling then which of two replicas counts. That changes the code that keeps an old disk from being believed, and has not been attempted.
+| the disk is stuck for (s) | the sound folder takes part after (s): today, tried | both do: today, tried | restarts |
+| --- | --- | --- | --- |
+| 4 | 4.1, 3.1 | 4.1, 9.6 | 1 |
+| 8 | 8.1, 3.1 | 8.1, 12.6 | 1 |
+| 300 | 10.1, 3.1 | | 0 |
+
+The restart closes the connections of the sound folder's tenants, so the slow disk still affects them. After a power loss that would befall every host with a disk that is slow to spin up, within the 20 s in which the fleet must serve.
+And a sound folder whose log opens slowly was given up, which failed `Folders.OneWhoseLogTakesOverAMinuteToOpenIsNotGivenUp`. So it was not kept.
+
+**What would fix it.** Letting a folder join a host that is already running, and settling then which of two replicas counts. A start tells the catalog of all its folders at once, and that is what keeps an old disk from being believed.
+A folder that joins later would need a start of its own. That has not been attempted.
 
 **Test.** `Folders.OneThatIsStuckAtTheStartShouldNotHoldUpTheOther` is expected to fail. The siege's 2 s of grace, which count from the end of that wait, stand for this bug.

@@ -29,7 +29,12 @@ The test is `RebuildTest.AHostThatIsCutOffAfterwardsIsReplacedAsSoonAsWasSet`. T
 
 The test is `Folders.OneThatFailsShouldNotStopTwoReplicasWhileTheOnlyOtherHostDrains`. It also shows that `host undrain` ends the wait. The wrong guess had been [12.84](12.84-a-fetch-that-waits-for-a-dead-host.md).
 
-| option | why it was not built |
+| option | why not |
 | --- | --- |
 | Copy it to the same host's other folder | A host has one replica of a database, and the failed one still answers for the bytes in its folder |
 | Copy it to the draining host | A drain that has ended tells the operator that the host may be switched off |
+| Copy it there only while its drain is under way | A drain ends by itself, so this narrows the bug by little. The drain would then never end |
+
+The second was built, as a last resort in `PlaceWithout`. The database served 5.7 s after its folder had failed, and the expected failure passed.
+But the host, whose drain had ended and whose disk had none of the tenant's bytes, then had them again. The manual has operators retire a disk on the word of a drain, so they could carry data away where no purge reaches it.
+That is worse than a wait that `host undrain` ends, so it was not kept. The first option would also serve a cluster of two hosts, and is the one to build.

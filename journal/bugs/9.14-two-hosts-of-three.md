@@ -22,6 +22,8 @@ If they serve, they lose an acknowledged write, which B still has. So they wait 
 | trusting a host that was killed, but whose machine stayed up | Its folder can be put back from a copy just as well |
 | never evicting | Writes would stop with any one host |
 
+The first of these was later built, with any sound replica whose log goes no further as a second witness. The first story then served. So did the second, with the value from before the acknowledged write, and that write was still lost once B had returned. It was not kept.
+
 The promise now says what it takes. The database names the host that it needs.
 
 **Tests.** `FailoverWithoutASecondWitness` tells both stories. `AnOldDiskLosesNoWrite` passes, and `ASoundDiskShouldServe` is expected to fail.
