@@ -16,7 +16,7 @@
 **The same code had another fault.** A member answers for the list of members from its own state. One that was behind could show an id as never used, and an emptied member would then have started under it.
 This was found by reading, and never seen. The list is now read from a member that has just made a linearizable read. And since etcd takes its id from the first peer that answers, the member waits until that peer lists the new one.
 
-**Cost.** With five members, `etcdctl member add` and `remove` are no longer checked. Members that an earlier release started keep the check until they restart.
+**Cost.** With five members, `etcdctl member add` and `remove` are no longer checked. Members that an earlier release started keep the check until they restart. If the other member is frozen rather than dead, the join is slow: it took 36 s in one try.
 
 **Why it was missed.** The simulation has no members of etcd, and the test of five members started both of the emptied ones.
 
