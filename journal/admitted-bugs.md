@@ -13,7 +13,7 @@ These were limits on the pages of bugs that were fixed, or leads. Each was read 
 | [11.11](bugs/11.11-an-earlier-requests-time.md): a purge that a fast clock dated stays open until that time | No false claim. It reads as unfinished, and holds up no later request |
 | [12.5](two-clocks.md): keys whose ends lie between two clocks are refused while nothing decides | No fix is possible. Either clock may be the wrong one, so either answer may be false |
 | [12.7](bugs/12.7-a-count-after-a-salvage.md): counts fail after a salvage that was cut off, while a damaged file remains | No bug. The count can't be known, and only an operator may give up that file |
-| [12.61](bugs/12.60-the-logs-time-taken-for-the-keys.md): a client that blocked while the only clock was fast is served after later ones | **Open.** One date is both its place in the line and the time that pushes must outlive. Dating later waits after it would let them pop what expired before they began. It needs a number of its own in `Vigil`, which has not been built. `Precedence.OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace` is expected to fail |
+| [12.61](bugs/12.60-the-logs-time-taken-for-the-keys.md): a client that blocked while the only clock was fast is served after later ones | **Fixed** [later](bugs/12.61-a-wait-dated-by-a-fast-clock.md) |
 | [4.5](bugs/4.5-slow-backups.md#why-something-must-stay): a slow backup fetches sealed values whose purge is due | **Open, and no fix is possible** while such a backup is to finish. The count on that page holds. The only other answer is to fail every backup that takes longer than an interval. That was the first fix, and it left a large tenant with no backup |
 | [12.120 and 1.1](bugs/1.1-late-mounts.md): `cp` into a running host's folder can race its write | **Open.** See below |
 

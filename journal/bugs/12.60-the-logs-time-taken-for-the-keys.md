@@ -13,4 +13,4 @@ The first two showed on real processes. The third was found by reading: it takes
 **Tests.** `RepeatedBackup.CountsKeysThatWillExpireThoughTheOnlyClockWasOnceFast`, `Precedence.OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires`
 and `OneMachine.RevivesNoKeyByAnOffsetThatWasNeverLogged`. The simulation's random faults give no database a wrong clock as its only one.
 
-**What is left.** That one wait stays behind later ones in the line, until the clock reaches its date.
+That wait also [stayed behind later ones](12.61-a-wait-dated-by-a-fast-clock.md) in the line.

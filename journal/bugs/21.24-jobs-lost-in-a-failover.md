@@ -15,14 +15,18 @@ A result that rests on the time is told only if a backup's clock bore it out.
 
 **A first try** asked only a successor. When just the link was reset, none came, and the write waited 4 s. `ResetsAloneDeposeAndEvictNobody` caught that.
 
-**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A host keeps up to 32 MiB of them, for about 30 s. `outcome unknown` now comes after 4 s
+**Cost.** A forwarded write's result is copied on each replica and sent to each backup. A host keeps up to 32 MiB of them, for a limited time. `outcome unknown` now comes after 4 s
 if no primary can be reached, where it could come after 0.2 s.
 
 **What no server can cure.** If the worker's own host dies, or its connection breaks, a pop that has committed may never be read. The database can't tell that from a pop that was read and acted on,
 so to put the job back would hand some out twice. Redis loses the job too: a client that sent `BRPOP` and closed without reading left the list empty on both.
 
-**What is left.** An outage of over 4 s gives the second write `TRYAGAIN`, and these workers exit on that as well. Holding it for longer would make stock clients resend.
-`Outcomes.APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest` shows that, and is expected to fail.
+**Longer outages.** Three outages of 7 s cost four Celery workers 8 jobs, and RQ's 3. After 4 s the second write got `TRYAGAIN`, or the pop `outcome unknown`, and these workers exit on either. Holding every client for longer would make stock clients resend.
+So only these workers wait, for up to 5 minutes, and results are kept as long. A batch is a worker's if its connection has waited for one of their queues, or it names a key that only they write (`redis::IsWorkers`).
+A write whose client closes meanwhile is dropped, as any is. The cost is that a worker on a host that is cut off waits there, unless it has a timeout of its own.
+
+**What is left.** An outage of over 5 minutes, one that restarts every replica that had the pop's result, and RQ's `--burst`, which does not block and so is not known at its first read.
+Redis 7.0.15 does worse. With `appendfsync always`, it was killed between the pop and the next command of RQ 1.13 and of Kombu 5.2.4. Each raised `ConnectionError`, and after a restart the job was in no queue or registry.
 
 **Why it was missed.** `outcome unknown` breaks no promise of the protocol, which is all that the simulation and the audit judge. The applications' tests failed over idle workers.
 

@@ -89,6 +89,9 @@ class Attempt final : public Transaction, public internal::Linked {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
+  void AppendReadHashes(std::vector<std::uint32_t>& hashes) const {
+    for (const KeyRead& read : key_reads_) hashes.push_back(read.hash);
+  }
   [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
   [[nodiscard]] bool has_ready_keys() const override { return sleepers_.lines().has_ready_keys(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {

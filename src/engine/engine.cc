@@ -20,6 +20,7 @@
 #include "engine/orphans.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
+#include "engine/recent_writes.h"
 #include "engine/salvager.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
@@ -111,6 +112,8 @@ struct Engine::Parts {
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, const Intent& intent);
+  [[nodiscard]] RecentWrites::Keys WrittenKeys(const Attempt& attempt) const;
+  [[nodiscard]] bool MustLookForClient(Attempt& attempt, const Fence* fence) const;
   LogIndex Append(Attempt& attempt);
   LogIndex LastToAwait(const Attempt& attempt);
   void Absorb(LogIndex index, Instant time, Bytes writes);
@@ -144,6 +147,7 @@ struct Engine::Parts {
   Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
+  RecentWrites recent_writes{context.shared.runtime};
   Scope absorbing;
 };
 
@@ -160,6 +164,8 @@ void Engine::TakeUpLines(LinesCopy& copy) {
   if (first) copy.SetClient(Lines::kAbsentees, nullptr);
   parts_->sleepers.TakeUp(copy);
 }
+
+RecentWrites& Engine::recent_writes() { return parts_->recent_writes; }
 
 void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
 
@@ -278,6 +284,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
 
     Verdict verdict;
+    bool looked = false;
     for (bool large = attempt.writes().size() >= kLargeWriteBytes;;) {
       // Any number of others may have been let in with it, and have logged while it waited.
       run.needs_room = large && (turn.held() || attempt.overtaken());
@@ -292,6 +299,9 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
         large = false;
         if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
         if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
+      } else if (verdict.step == kLog && !looked && MustLookForClient(attempt, intent.fence)) {
+        looked = run.awaited_clocks = true;  // It is a wait after its work, as that is.
+        NEAP_CO_TRY(co_await intent.fence->LookForClient());
       } else {
         break;
       }
@@ -361,6 +371,24 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
          (context.exclusive_since && attempt.last_expired() > ToExpiry(*context.exclusive_since));
 }
 
+RecentWrites::Keys Engine::Parts::WrittenKeys(const Attempt& attempt) const {
+  RecentWrites::Keys keys;
+  for (std::string_view writes = attempt.writes(); !writes.empty();) {
+    const Write write = TakeWrite(writes);
+    keys.range = keys.range || write.deletes_range;
+    keys.hashes.push_back(memtables.Hash(write.entry.key).hash);
+  }
+  return keys;
+}
+
+bool Engine::Parts::MustLookForClient(Attempt& attempt, const Fence* fence) const {
+  if (fence == nullptr || !attempt.has_writes()) return false;
+  const std::optional<Fence::Late> late = fence->late();
+  return late &&
+         (attempt.queue_work()->popped_bytes > 0 ||
+          recent_writes.MayHaveUsed(WrittenKeys(attempt), fence->request(), late->writes_before));
+}
+
 Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
   Fence* const fence = intent.fence;
   NEAP_TRY(attempt.CheckAlive());
@@ -369,6 +397,15 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
     NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     if (fence != nullptr) fence->OnLogging();
+  }
+  if (intent.writes && !intent.upkeep) {
+    if (fence != nullptr && recent_writes.wants_keys()) recent_writes.Unwatch(fence->request());
+    RecentWrites::Keys used;
+    if (recent_writes.wants_keys()) {
+      used = WrittenKeys(attempt);
+      attempt.AppendReadHashes(used.hashes);
+    }
+    recent_writes.Add(used);
   }
   attempt.TakeEffect();
   const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);

@@ -24,6 +24,7 @@ namespace neap::engine {
 
 class LinesCopy;
 class Memtable;
+class RecentWrites;
 
 // Has the last word on a transaction's writes, at the moment that they would be logged.
 class Fence {
@@ -31,6 +32,16 @@ class Fence {
   [[nodiscard]] virtual Result<> Pass() = 0;
   // It has passed, and its writes are the next to be logged.
   virtual void OnLogging() {}
+
+  // A write that has taken so long that its client may have given up, and have written again.
+  struct Late {
+    std::uint64_t writes_before = 0;  // RecentWrites::count, as it came.
+  };
+  [[nodiscard]] virtual std::optional<Late> late() const { return std::nullopt; }
+  [[nodiscard]] virtual std::uint64_t request() const { return 0; }  // See RecentWrites::Watch.
+  // Comes before Pass if it is late, and could undo another write or pops from a list. This or Pass
+  // then fails if its client has gone.
+  virtual Task<Result<>> LookForClient() { co_return {}; }
 
  protected:
   ~Fence() = default;
@@ -94,7 +105,9 @@ class Engine {
   // Settings::max_bytes, or else the body's own error.
   Task<Result<LogIndex>> Transact(Intent intent, Body body);
 
-  // The same for a body that only reads, on the terms of engine/glance.h. Absent if it gave up.
+  [[nodiscard]] RecentWrites& recent_writes();
+
+  // As Transact, for a body that only reads, on the terms of engine/glance.h. Absent if it gave up.
   [[nodiscard]] std::optional<LogIndex> Glance(GlanceDepth depth,
                                                absl::FunctionRef<std::optional<Instant>()> clock,
                                                Body body) const;

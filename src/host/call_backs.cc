@@ -55,6 +55,13 @@ class CallBacks::Forwarder {
     if (tag.request != 0) arrived_.push_back(tag);
   }
 
+  // No call is excused while the result is held.
+  [[nodiscard]] std::shared_ptr<void> Insist() {
+    std::shared_ptr<void> held = insisting_.lock();
+    if (!held) insisting_ = held = std::make_shared<bool>();
+    return held;
+  }
+
   // One that has yet to be made.
   std::shared_ptr<Call> NextCall() {
     if (!next_) {
@@ -102,7 +109,7 @@ class CallBacks::Forwarder {
     witness->Want(beat);
     while (witness->answered_beat() < beat) co_await witness->renewed().Wait();
     const Instant latest = std::max(runtime.WallTime(), witness->sample().clock.latest);
-    if (!stands_by_ || latest >= earliest + kStandBy) co_return;
+    if (!stands_by_ || !insisting_.expired() || latest >= earliest + kStandBy) co_return;
     Rare<"host: the clocks stood in for a slow forwarder's answer">();
     call.excused = true;
     call.changed.NotifyAll();
@@ -115,6 +122,7 @@ class CallBacks::Forwarder {
   Duration patience_{};
   bool failed_ = false;
   bool stands_by_ = true;
+  std::weak_ptr<void> insisting_;
   std::shared_ptr<Call> next_;
   std::list<std::weak_ptr<Call>> made_;  // Unlogged writes keep theirs alive.
   std::vector<WriteTag> arrived_;
@@ -145,6 +153,13 @@ CallBacks::Unlogged::~Unlogged() {
 
 bool CallBacks::Unlogged::refused() const {
   return forwarder_->failed() || std::ranges::count(call_->withdrawn, request_) > 0;
+}
+
+Task<> CallBacks::Unlogged::CallAgain(WriteTag tag) {
+  const std::shared_ptr<void> insisting = forwarder_->Insist();
+  forwarder_->Announce(tag);
+  call_ = forwarder_->NextCall();
+  while (!call_->over) co_await call_->changed.Wait();
 }
 
 Task<> CallBacks::AwaitCalls(DbId db, const Unlogged* own, bool by_clocks) {

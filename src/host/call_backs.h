@@ -64,6 +64,9 @@ class CallBacks {
 
     // It must not be logged.
     [[nodiscard]] bool refused() const;
+    // Has the forwarder look for its client again. No clocks can stand in for that answer, so every
+    // request that comes meanwhile waits.
+    Task<> CallAgain(WriteTag tag);
 
    private:
     friend class CallBacks;

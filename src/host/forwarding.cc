@@ -23,6 +23,11 @@ Result<> ForwardFence::Pass() {
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");
 }
 
+Task<Result<>> ForwardFence::LookForClient() {
+  if (unlogged_ && request() != 0 && !unlogged_->refused()) co_await unlogged_->CallAgain(tag());
+  co_return {};
+}
+
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);
   const Uptime renewed = session == nullptr ? heard_ : session->heard().value_or(heard_);

@@ -19,9 +19,9 @@ namespace neap::host {
 class ForwardFence final : public KeepingFence {
  public:
   ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
-               rpc::Channel& channel, Uptime heard, Duration window, WriteTag tag,
+               rpc::Channel& channel, Uptime heard, Uptime sent, Duration window, WriteTag tag,
                const std::string& result)
-      : KeepingFence(replicas, db, result, tag),
+      : KeepingFence(replicas, db, result, sent, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
         channel_(channel),
@@ -31,6 +31,7 @@ class ForwardFence final : public KeepingFence {
   }
 
   [[nodiscard]] Result<> Pass() override;
+  Task<Result<>> LookForClient() override;
   // Null after Pass.
   [[nodiscard]] const CallBacks::Unlogged* unlogged() const {
     return unlogged_ ? &*unlogged_ : nullptr;

@@ -1,5 +1,6 @@
 #include "host/outcomes.h"
 
+#include "engine/recent_writes.h"
 #include "io/patience.h"
 #include "redis/limits.h"
 #include "replication/timing.h"
@@ -15,12 +16,43 @@ struct FindOutcome {
   WriteTag tag;
 };
 
+struct WatchWrites {
+  static constexpr rpc::Type kType = 112;
+
+  DbId db{};
+  std::uint64_t request = 0;
+};
+
+// Null unless the database is served here.
+engine::RecentWrites* RecentWritesOf(replication::Replicas& replicas, DbId db) {
+  replication::Primary* const primary = replicas.PrimaryOf(db);
+  if (primary == nullptr || primary->engine() == nullptr) return nullptr;
+  return &primary->engine()->recent_writes();
+}
+
 // Zero before format 5.
 std::uint64_t NumberRequest(io::Runtime& runtime) {
   return runtime.format() >= Format::kV5 ? runtime.random().Next() | 1 : 0;
 }
 
 }  // namespace
+
+KeepingFence::KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result,
+                           Uptime sent, WriteTag tag)
+    : replicas_(replicas), db_(db), result_(result), sent_(sent), tag_(tag) {
+  if (const auto* const recent = RecentWritesOf(replicas, db)) writes_before_ = recent->count();
+}
+
+std::optional<engine::Fence::Late> KeepingFence::late() const {
+  if (replicas_.context().runtime.Now() < sent_ + redis::kHeldUp) return std::nullopt;
+  return Late{writes_before_};
+}
+
+Task<Result<>> LocalFence::LookForClient() {
+  if (caller_ == nullptr) co_return {};
+  caller_->OnHeldUp();
+  co_return caller_->CheckPresent();
+}
 
 void KeepingFence::OnLogging() {
   if (tag_.request == 0 && work_ != nullptr && work_->may_hold_job()) {
@@ -45,15 +77,20 @@ OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime s
   if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
 }
 
+void OutcomeFinder::Sent::Announce(rpc::Channel& channel, DbId db) const {
+  if (tag_.request != 0) channel.Send(WatchWrites{db, tag_.request});
+}
+
 // Heartbeats and newer writes pass a large one, so nothing else bounds how late it may come.
 void OutcomeFinder::Sent::OnArrived(WriteTag tag) {
   const Uptime now = finder_.replicas_.context().runtime.Now();
   tag_ = tag;
+  const bool again = stand_by_until_ != Uptime{};
   stand_by_until_ = now + replication::AtMost(kStandBy);
   if (caller_ == nullptr || now - started_ < redis::kHeldUp) return;
   caller_->OnHeldUp();
-  withdrawn_ =
-      !caller_->CheckPresent() || (caller_->backlogged() && now - left_ >= replication::kLease);
+  withdrawn_ = !caller_->CheckPresent() ||
+               (!again && caller_->backlogged() && now - left_ >= replication::kLease);
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
@@ -68,6 +105,9 @@ void OutcomeFinder::Serve(rpc::Handlers& handlers) {
         }
         co_return reply;
       });
+  handlers.On<WatchWrites>([this](rpc::Channel& /*channel*/, WatchWrites watch) {
+    if (auto* const recent = RecentWritesOf(replicas_, watch.db)) recent->Watch(watch.request);
+  });
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });
 }

@@ -28,10 +28,10 @@ struct Outcome {
 // On a primary: has a write logged with its result, as that is by then.
 class KeepingFence : public engine::Fence {
  public:
-  // Without a tag it is kept only if it is a worker's, since all would cost too much.
-  KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result,
-               WriteTag tag = {})
-      : replicas_(replicas), db_(db), result_(result), tag_(tag) {}
+  // Without a tag it is kept only if it is a worker's, since all would cost too much. Its client
+  // has waited since `sent` at the earliest.
+  KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result, Uptime sent,
+               WriteTag tag = {});
   KeepingFence(const KeepingFence&) = delete;
   KeepingFence& operator=(const KeepingFence&) = delete;
   virtual ~KeepingFence() = default;
@@ -43,15 +43,33 @@ class KeepingFence : public engine::Fence {
   }
   [[nodiscard]] Result<> Pass() override { return {}; }
   void OnLogging() override;
+  [[nodiscard]] std::optional<Late> late() const override;
+  [[nodiscard]] std::uint64_t request() const override { return tag_.request; }
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
 
  private:
   replication::Replicas& replicas_;
   DbId db_;
   const std::string& result_;
+  Uptime sent_;
+  std::uint64_t writes_before_ = 0;
   WriteTag tag_;
   std::size_t start_ = 0;
   const engine::QueueWork* work_ = nullptr;
+};
+
+// For a client of the primary's own host.
+class LocalFence final : public KeepingFence {
+ public:
+  // `caller` may be null.
+  LocalFence(replication::Replicas& replicas, DbId db, const std::string& result, Uptime sent,
+             redis::Caller* caller)
+      : KeepingFence(replicas, db, result, sent), caller_(caller) {}
+
+  Task<Result<>> LookForClient() override;
+
+ private:
+  redis::Caller* caller_;
 };
 
 class OutcomeFinder {
@@ -70,6 +88,9 @@ class OutcomeFinder {
     [[nodiscard]] Uptime stand_by_until() const { return stand_by_until_; }
     // The primary was told not to log it, since its client may have given up.
     [[nodiscard]] bool withdrawn() const { return withdrawn_; }
+    // Just before a write that may be slow is sent. The primary then notes the keys of those that
+    // pass it, and asks about its client again only if they meet its own.
+    void Announce(rpc::Channel& channel, DbId db) const;
 
    private:
     friend class OutcomeFinder;

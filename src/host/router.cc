@@ -8,7 +8,9 @@
 #include "redis/batch_format.h"
 #include "redis/limits.h"
 #include "redis/pending_batch.h"
+#include "redis/queue_work.h"
 #include "replication/timing.h"
+#include "rpc/pieces.h"
 
 namespace neap::host {
 namespace {
@@ -20,6 +22,8 @@ constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow
 constexpr Duration kElectionWait = 250ms;
 constexpr Duration kSuccessorPause = replication::kTick / 2;
 constexpr Duration kLastLook = 500ms;
+// Over a link with a longer round trip, a needless second call back would slow the whole database.
+constexpr Duration kSlowTrip = 20ms;
 
 // Batches above the first size take turns, so that a tenant has about the second on a link.
 constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
@@ -58,6 +62,12 @@ bool LackedPrimary(const Error& error, Duration waited) {
   if (error.kind == ErrorKind::kUnknown) return true;
   return error.kind == ErrorKind::kUnavailable && waited >= replication::AtLeast(kRequestLimit) &&
          error.message != replication::kTooLong;
+}
+
+// When a batch stops waiting for a primary, or for one that knows its outcome.
+Uptime DeadlineOf(const redis::Batch& batch, const redis::Caller* caller, Uptime started) {
+  const bool patient = caller != nullptr && redis::IsWorkers(batch, caller->is_worker());
+  return started + (patient ? replication::KeptResults::kLife : kRequestLimit);
 }
 
 // Over half, so that two requests which have shared the loop are both told to try again.
@@ -148,7 +158,7 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
     fence.emplace(replicas_, call_backs_, forward.id, channel, *forward.heard,
-                  forward.window.value_or(replication::kLease),
+                  *forward.heard + forward.began, forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);
   }
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
@@ -290,13 +300,15 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
                          std::ranges::any_of(context_.links.all(), leapt))) {
         caller->OnHeldUp();
       }
-      if (batch.writes) NEAP_CO_TRY(caller->CheckPresent());
+      if (batch.writes || (redirected && context_.runtime.Now() - started >= kRequestLimit)) {
+        NEAP_CO_TRY(caller->CheckPresent());
+      }
     }
 
     const std::uint64_t epoch = route->record.config.epoch;
     const NodeName host = WhomToTry(route->record, replica, misses);
     Attempt attempt = co_await (
-        host == context_.self ? RunHere(tenant, batch, out, started)
+        host == context_.self ? RunHere(tenant, batch, out, started, caller)
                               : RunAt(host, tenant, batch, out, !redirected, started, caller));
     if (caller != nullptr && context_.runtime.Now() - started >= redis::kHeldUp &&
         (attempt ? attempt->has_value()
@@ -307,6 +319,9 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     if (!attempt && attempt.error().kind == ErrorKind::kUnavailable &&
         LackedPrimary(attempt.error(), context_.runtime.Now() - started)) {
       locator_.RefreshSoon(route);
+      if (DeadlineOf(batch, caller, started) > started + kRequestLimit) {
+        attempt = Redirect{attempt.error().message};
+      }
     }
     NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
@@ -324,7 +339,7 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
       continue;
     }
     const Duration waited = context_.runtime.Now() - started;
-    if (waited >= kRequestLimit)
+    if (waited >= kRequestLimit && started + waited >= DeadlineOf(batch, caller, started))
       co_return Fail(ErrorKind::kUnavailable, "{}",
                      obstacle.empty() ? "its primary was not ready" : obstacle);
     if (++misses % 2 == 0) co_await AwaitNews(id, patience);
@@ -363,23 +378,24 @@ bool Router::JustDialled(const NodeName& host) const {
 }
 
 Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& batch,
-                                      std::string& out, Uptime started) {
+                                      std::string& out, Uptime started, redis::Caller* caller) {
   tenancy::Tab tab(tenant.share());
-  KeepingFence fence(replicas_, tenant.id(), out);
+  LocalFence fence(replicas_, tenant.id(), out, started, caller);
   const std::uint64_t epoch = tenant.route()->record.config.epoch;
   Attempt attempt =
       co_await RunHere(tenant.id(), batch, out, tab, &fence, nullptr, /*forwarded=*/false);
   if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
-    co_await Recover(*tenant.route(), epoch, fence.tag(), started, attempt, out);
+    co_await Recover(*tenant.route(), epoch, fence.tag(), DeadlineOf(batch, caller, started),
+                     attempt, out);
   }
   co_return attempt;
 }
 
 // For a write that this host logged as the primary of that epoch.
-Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime started,
+Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline,
                        Attempt& attempt, std::string& out) {
   // This host may have been paused for all of the request's time, and its client be waiting still.
-  const Duration left = std::max(started + kRequestLimit - context_.runtime.Now(), kLastLook);
+  const Duration left = std::max(deadline - context_.runtime.Now(), kLastLook);
   Result<Forwarded> found =
       co_await io::WithTimeout(context_.runtime, left, FindReply(route, context_.self, epoch, tag));
   if (!found) co_return;
@@ -522,9 +538,14 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   std::optional<OutcomeFinder::Sent> write;
   const std::uint64_t request =
       batch.writes ? write.emplace(outcomes_, caller, started).tag().request : 0;
+  if (write && (batch.commands.size() > rpc::kPieceBytes || link->Trip(sent) > kSlowTrip)) {
+    write->Announce(*channel, tenant.id());
+  }
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
-      channel->Call(Forward{tenant.id(), batch, link->answered(), window, request}, kForwardLimit);
+      channel->Call(Forward{tenant.id(), batch, link->answered(), window, request,
+                            batch.writes ? started - last_pong : 0us},
+                    kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
   const auto deposed = [&]() -> Task<bool> {
@@ -553,7 +574,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
       const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
-    if (const Duration left = started + kRequestLimit - runtime.Now();
+    if (const Duration left = DeadlineOf(batch, caller, started) - runtime.Now();
         write && request != 0 && left > 0s) {
       auto found =
           co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));

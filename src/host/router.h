@@ -81,6 +81,7 @@ class Router final : public redis::Backend {
     std::optional<Uptime> heard;  // See host/forwarding.h.
     std::optional<Duration> window;
     std::uint64_t request = 0;  // See WriteTag.
+    Duration began{};           // How long after `heard` its client began to wait, at the least.
   };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
@@ -94,7 +95,7 @@ class Router final : public redis::Backend {
   Task<> AwaitNews(DbId id, io::Patience& patience);
   [[nodiscard]] bool JustDialled(const NodeName& host) const;
   Task<Attempt> RunHere(const Tenant& tenant, const redis::Batch& batch, std::string& out,
-                        Uptime started);
+                        Uptime started, redis::Caller* caller);
   Task<Attempt> RunHere(DbId id, const redis::Batch& batch, std::string& out, tenancy::Tab& tab,
                         KeepingFence* fence, const CallBacks::Unlogged* unlogged, bool forwarded);
   [[nodiscard]] Attempt TurnAway(DbId id);
@@ -104,7 +105,7 @@ class Router final : public redis::Backend {
                         std::string& out, bool first_try, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
-  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime started, Attempt& attempt,
+  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline, Attempt& attempt,
                  std::string& out);
   Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 

@@ -43,6 +43,8 @@ class Attendance final : public Caller {
   [[nodiscard]] Result<> CheckPresent() override;
   [[nodiscard]] bool backlogged() const override { return backlogged_; }
   void set_backlogged(bool backlogged) { backlogged_ = backlogged; }
+  [[nodiscard]] bool is_worker() const override { return worker_; }
+  void OnWaitForJob() { worker_ = true; }
   // A batch has been answered, but took long. While doubtful(), send the replies so far before a
   // write, and then await their echo.
   void OnSlowAnswer() { answered_slowly_ = runtime_.Now(); }
@@ -60,6 +62,7 @@ class Attendance final : public Caller {
   Uptime answered_slowly_ = Uptime::min();
   bool gone_ = false;
   bool backlogged_ = false;
+  bool worker_ = false;
 };
 
 }  // namespace neap::redis

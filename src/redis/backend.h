@@ -70,6 +70,8 @@ class Caller {
   [[nodiscard]] virtual Result<> CheckPresent() = 0;
   // Its input is not being read, so its end might not show.
   [[nodiscard]] virtual bool backlogged() const = 0;
+  // It has waited for one of Celery's or RQ's queues.
+  [[nodiscard]] virtual bool is_worker() const = 0;
 
  protected:
   ~Caller() = default;

@@ -7,6 +7,7 @@
 #include "base/sync.h"
 #include "engine/traces.h"
 #include "redis/limits.h"
+#include "redis/queue_work.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
@@ -250,6 +251,7 @@ Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {
 }
 
 Task<> RunBlocking(Session& session, Access access, Args args) {
+  if (std::ranges::any_of(args, IsJobQueue)) session.pipe.attendance().OnWaitForJob();
   Wait wait(session);
   co_await wait.Answer(access, args);
   co_await wait.GivePlaceBack();

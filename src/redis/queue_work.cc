@@ -1,6 +1,7 @@
 #include "redis/queue_work.h"
 
 #include "base/checksum.h"
+#include "base/codec.h"
 
 namespace neap::redis {
 namespace {
@@ -99,6 +100,30 @@ void NoteQueueWork(Call& call, const Signature& signature) {
   } else if (signature.access == Access::kGrow || IsSetup(name, call.args)) {
     work->added |= QueueWork::kSetup;
   }
+}
+
+bool IsJobQueue(std::string_view key) {
+  // Celery names a list for each priority so.
+  return key.starts_with("rq:queue:") ||
+         key.substr(0, kKiB).find("\x06\x16") != std::string_view::npos;
+}
+
+bool IsWorkers(const Batch& batch, bool from_worker) {
+  constexpr int kMostSteps = 32;
+  Decoder decoder(batch.commands);
+  std::ignore = decoder.Take<Header>();
+  bool workers = from_worker;
+  Step step;
+  for (int steps = 0; !decoder.rest().empty(); ++steps) {
+    decoder.Get(step);
+    if (decoder.failed() || steps == kMostSteps) return false;
+    if (step.args.size() < 2) continue;
+    if (step.args[0] == kAwaitStep) return false;  // It has no job yet.
+    const std::string_view key = step.args[1];
+    workers = workers || IsWorkersKey(key) || key.ends_with("unacked_index");
+  }
+  // A script may be what stopped the primary.
+  return workers && !HasScript(batch);
 }
 
 void NoteNewData(Call& call) {

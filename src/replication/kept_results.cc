@@ -7,8 +7,6 @@
 namespace neap::replication {
 namespace {
 
-// Only a host that was paused asks later than kRequestLimit.
-constexpr Duration kLife = 30s;
 // So much is given up at once, so that not every write has to search for who has most.
 constexpr std::size_t kGivenUpBytes = 256 * kKiB;
 

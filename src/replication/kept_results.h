@@ -1,7 +1,7 @@
 // replication/kept_results.h: which forwarded requests the latest entries of a log came from, and
 // what their results were. With these a new primary can answer for the one that died.
 //
-// They travel with the entries, and are kept for a few seconds, only in memory. So they put nothing
+// They travel with the entries, and are kept for a few minutes, only in memory. So they put nothing
 // on a disk that would have to be purged, and a replica that has restarted knows that it has none.
 #pragma once
 
@@ -26,6 +26,8 @@ struct WriteResult {
 class KeptResults : public internal::Linked {
  public:
   static constexpr std::size_t kMostReplyBytes = kMiB;
+  // A queue's worker is kept waiting this long. RQ's own timeout is 415 s, and Celery has none.
+  static constexpr Duration kLife = 5min;
 
   struct Kept {
     WriteResult result;

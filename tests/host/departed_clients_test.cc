@@ -125,6 +125,60 @@ TEST_F(DepartedClients, WhatTheySentBehindASlowCommitIsNotRun) {
   }
 }
 
+TEST_F(DepartedClients, AWriteThatWaitedForTheClocksUndoesNoNewerOne) {
+  for (const std::size_t host : {0, 3}) {
+    Tenant later(cluster_, laptop_, 0);
+    Tenant patient(cluster_, laptop_, host);
+    {
+      Tenant client(cluster_, laptop_, host);
+      ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
+      for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Pause();
+      client.Send({"SET", "k", "old", "EX", "1000"});
+      patient.Send({"SET", "other", "v", "EX", "1000"});
+      world_.RunFor(550ms);
+    }
+    later.Send({"SET", "k", "newer"});
+    world_.RunFor(150ms);
+    for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Resume();
+    EXPECT_EQ(later.Receive(), "OK");
+    EXPECT_EQ(patient.Receive(), "OK");
+    world_.RunFor(5s);
+    EXPECT_EQ(later.Do({"GET", "k"}), "newer") << host;
+  }
+}
+
+TEST_F(DepartedClients, NorDoesOneWhoseCallBackIsAnsweredSlowly) {
+  Tenant later(cluster_, laptop_, 0);
+  cluster_.machine(3).network().conditions().latency = {200ms, 200ms};
+  {
+    Tenant client(cluster_, laptop_, 3);
+    ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
+    world_.RunFor(2s);
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(600ms);
+  }
+  EXPECT_EQ(later.Do({"SET", "k", "newer"}), "OK");
+  world_.RunFor(5s);
+  EXPECT_EQ(later.Do({"GET", "k"}), "newer");
+}
+
+TEST_F(DepartedClients, OneThatStaysIsServedOverASlowLinkThoughItsKeyIsBusy) {
+  Tenant near(cluster_, laptop_, 0);
+  cluster_.machine(3).network().conditions().latency = {200ms, 200ms};
+  Tenant far(cluster_, laptop_, 3);
+  for (const auto& write : {std::vector<std::string>{"INCR", "k"},
+                            {"SET", "k", "1"},
+                            {"SET", "k", "1", "EX", "100"},
+                            {"EXPIRE", "k", "100"}}) {
+    far.Send(write);
+    for (int i = 0; i < 400; ++i, world_.RunFor(10ms)) {
+      ASSERT_FALSE(near.Do({"INCR", "k"}).starts_with('-'));
+    }
+    const std::string reply = far.Receive();
+    EXPECT_FALSE(reply.starts_with('-')) << write[0] << reply;
+  }
+}
+
 TEST_F(DepartedClients, OneThatWasBlockedWithMuchUnreadInputTakesNoJob) {
   {
     Tenant worker(cluster_, laptop_, 0);

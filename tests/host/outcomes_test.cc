@@ -1,6 +1,5 @@
 // Writes that another host has forwarded to a primary that then dies.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -66,7 +65,7 @@ TEST_P(Outcomes, SoIsAWriteThatIsLoggedInParts) {
 }
 
 // Celery and RQ record a job with a second write. If that fails, they exit with the only copy.
-TEST_P(Outcomes, APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest) {
+TEST_P(Outcomes, APoppedJobIsRecordedThoughAnOutageOutlastsARequest) {
   Failover story(GetParam());
   Cluster& cluster = story.cluster;
   ASSERT_EQ(story.client.Do({"LPOP", "jobs"}), "a");
@@ -78,14 +77,39 @@ TEST_P(Outcomes, APoppedJobShouldBeRecordedThoughAnOutageOutlastsARequest) {
   reach_catalog(false);
   cluster.machine(0).Kill();
   cluster.world().RunFor(100ms);
+  story.client.Send({"MULTI"});
+  story.client.Send({"ZADD", "unacked_index", "1", "tag"});
   story.client.Send({"HSET", "unacked", "tag", "a"});
+  story.client.Send({"EXEC"});
   cluster.world().RunFor(6s);
   reach_catalog(true);
-  const std::string reply = story.client.Receive();
-  EXPECT_THAT(reply, testing::AnyOf("1", testing::StartsWith("-TRYAGAIN")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "1") << "bug 21.24", "bug 21.24");
+  for (const char* reply : {"OK", "QUEUED", "QUEUED", "[1 1]"}) {
+    EXPECT_EQ(story.client.Receive(), reply);
+  }
   cluster.world().RunFor(10s);
   EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
+}
+
+TEST_P(Outcomes, AWorkersPopIsAnsweredAfterALongOutageAndOthersAreNotKeptWaiting) {
+  for (Duration offset{}; offset < 8ms; offset += 1ms) {
+    Failover story(GetParam());
+    sim::World& world = story.cluster.world();
+    Tenant producer(story.cluster, world.AddMachine("web"), GetParam());
+    ASSERT_EQ(producer.Do({"HSET", "rq:job:a", "data", "x"}), "1");
+    ASSERT_EQ(producer.Do({"RPUSH", "rq:queue:default", "a", "b"}), "2");
+    story.client.Send({"BLPOP", "rq:queue:default", "405"});
+    story.client.Send({"HGETALL", "rq:job:a"});
+    world.RunFor(offset);
+    world.consensus().SetDown(true);
+    story.cluster.machine(0).Kill();
+    producer.Send({"HGETALL", "rq:job:a"});
+    EXPECT_THAT(producer.Receive(7s), testing::StartsWith("-TRYAGAIN"));
+    world.RunFor(45s);
+    world.consensus().SetDown(false);
+    EXPECT_EQ(story.client.Receive(), "[rq:queue:default a]") << ToSeconds(offset);
+    EXPECT_EQ(story.client.Receive(), "[data x]");
+    EXPECT_EQ(producer.Do({"LRANGE", "rq:queue:default", "0", "-1"}), "[b]");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
@@ -267,7 +291,7 @@ TEST(KeptResults, AHostsStayWithinItsBudgetAndTheLargestGiveWay) {
   EXPECT_LE(kept_bytes, KeptResults::Budget::kMostBytes);
   EXPECT_NE(quiet.Find(1, 0), nullptr);
   loud.pop_back();
-  world.RunFor(35s);
+  world.RunFor(KeptResults::kLife + 5s);
   EXPECT_EQ(budget.used_bytes(), 0);
 }
 
