@@ -28,6 +28,7 @@ inline constexpr const char* kFolders = "neap/folders/";
 inline constexpr const char* kFolderHistories = "neap/folder-history/";
 inline constexpr const char* kStarts = "neap/start/";
 inline constexpr const char* kTenures = "neap/tenures/";
+inline constexpr const char* kLogEnds = "neap/log-ends/";
 inline constexpr const char* kReserved = "neap/reserved/";
 inline constexpr const char* kLife = "neap/life";
 inline constexpr const char* kUnheard = "neap/unheard/";

@@ -53,7 +53,8 @@ bool Successor::Shares(const Tenure& other) const {
 // A word for its own address names one start, or if left in a file it would stand for all to come.
 std::string Successor::WordFor(const Tenure& rival) const {
   const Start& start = rival.start;
-  return start.peer == own.start.peer ? fmt::format("{}/{}", start.peer, start.number) : start.peer;
+  if (!start.peer.empty() && start.peer != own.start.peer) return start.peer;
+  return fmt::format("{}/{}", own.start.peer, start.number);
 }
 
 bool Successor::HasStopped(const Tenure& other) const {

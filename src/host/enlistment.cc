@@ -38,6 +38,7 @@ Enlistment::Enlistment(io::Runtime& runtime, io::Network& network, catalog::Cata
       dialer_(runtime, network) {}
 
 Task<Result<>> Enlistment::Begin(catalog::Successor self, Holdings holdings) {
+  bool vouched = false;  // By an operator. A try whose answer is lost changes the word for that.
   for (io::Patience patience(runtime_, kFirstPause, kLongestPause);; co_await patience.Pause()) {
     const Result<std::optional<catalog::Start>> last = co_await catalog_.LatestStart(self_.name);
     if (!last) continue;
@@ -52,14 +53,37 @@ Task<Result<>> Enlistment::Begin(catalog::Successor self, Holdings holdings) {
     if (!earlier) continue;
     if (earlier->empty()) earlier->push_back({{.peer = self_.peer}, {}, holdings.labelled});
     ClearIfVacated(earlier->back());
+    const catalog::Tenures rivals = self.Rivals(*earlier);
+    vouched = vouched || std::ranges::any_of(*earlier, [&](const catalog::Tenure& other) {
+                return self.stopped_at == self.WordFor(other);
+              });
+    if (!vouched) {
+      const auto outdated = co_await FindOutdated(holdings);
+      if (!outdated) continue;
+      if (*outdated) {
+        Warn(
+            fmt::format("has the only replica of '{}', but this copy of its data folder is an old "
+                        "one, as on a clone of its machine. Waiting, lest later writes be lost. If "
+                        "the newer copy has gone for good",
+                        (*outdated)->name),
+            self.WordFor(rivals.empty() ? earlier->back() : rivals.back()));
+        continue;
+      }
+    }
     // Other replicas have whatever an earlier start has acknowledged.
     bool contested = false;
-    if (const catalog::Tenures rivals = self.Rivals(*earlier); !rivals.empty()) {
+    if (!rivals.empty()) {
       const auto alone = co_await ListOnlyReplicas(holdings);
       if (!alone) continue;
       const auto ours = std::ranges::find_if(*alone, holdings.could_lead, &catalog::Database::id);
       if (ours != alone->end()) {
-        Warn(*ours, self.WordFor(rivals.back()));
+        Rare<"host: a copy of an only replica waited for the original">();
+        Warn(
+            fmt::format("may still be running on another copy of this data folder, and it has the "
+                        "only replica of '{}'. Waiting, lest both take writes. If that process has "
+                        "stopped for good",
+                        ours->name),
+            self.WordFor(rivals.back()));
         continue;
       }
       contested = !alone->empty();
@@ -102,15 +126,23 @@ Task<Result<std::vector<catalog::Database>>> Enlistment::ListOnlyReplicas(
   co_return records;
 }
 
-void Enlistment::Warn(const catalog::Database& record, std::string_view word) {
-  Rare<"host: a copy of an only replica waited for the original">();
+// An only replica that it could lead, though its log ends sooner than it once did.
+Task<Result<std::optional<catalog::Database>>> Enlistment::FindOutdated(const Holdings& holdings) {
+  NEAP_CO_LET(const LogEnds ends, co_await ReadLogEnds(catalog_.consensus(), self_.name));
+  if (!ends.empty()) std::ignore = co_await holdings.records();
+  for (const LogEnd& end : ends) {
+    if (!holdings.could_lead(end.db) || !holdings.falls_short_of(end)) continue;
+    Result<catalog::Database> record = co_await catalog_.Get(end.db);
+    if (!record && record.error().kind != ErrorKind::kNotFound) co_return Failure(record.error());
+    if (record && MayLeadAlone(*record, self_.name)) co_return *std::move(record);
+  }
+  co_return std::nullopt;
+}
+
+void Enlistment::Warn(std::string_view why, std::string_view word) {
   if (runtime_.Now() < warn_at_) return;
   warn_at_ = runtime_.Now() + kWarningGap;
-  spdlog::warn(
-      "{} may still be running on another copy of this data folder, and it has the only replica of "
-      "'{}'. Waiting, lest both take writes. If that process has stopped for good, start this one "
-      "with --stopped-at {}",
-      self_.name, record.name, word);
+  spdlog::warn("{} {}, start this one with --stopped-at {}", self_.name, why, word);
 }
 
 Task<> Enlistment::Register(std::optional<catalog::Node> recalled) {

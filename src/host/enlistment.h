@@ -5,6 +5,7 @@
 
 #include "catalog/directory.h"
 #include "catalog/incarnation.h"
+#include "host/log_ends.h"
 #include "rpc/dialer.h"
 
 namespace neap::host {
@@ -23,11 +24,13 @@ class Enlistment {
   struct Holdings {
     std::vector<catalog::Seat> labelled;  // For when the catalog has been lost.
     std::function<Task<std::vector<catalog::Database>>()> records;
-    std::function<bool(DbId)> could_lead;  // Once `records` has returned.
+    std::function<bool(DbId)> could_lead;               // Once `records` has returned.
+    std::function<bool(const LogEnd&)> falls_short_of;  // Likewise.
   };
 
   // Supersedes the host's last start. Fails if that one is still serving at another address. It
   // waits while an earlier start may still run, with an only replica that this one could lead.
+  // So it does if such a replica lacks what an earlier start has logged.
   Task<Result<>> Begin(catalog::Successor self, Holdings holdings);
   // Publishes the host's addresses, so call it once they are listened on.
   // A catalog that was lost goes by `recalled`, the host's own copy of its entry.
@@ -41,7 +44,8 @@ class Enlistment {
   Task<bool> ServesAt(Address address);
   void ClearIfVacated(catalog::Tenure& last);
   Task<Result<std::vector<catalog::Database>>> ListOnlyReplicas(const Holdings& holdings);
-  void Warn(const catalog::Database& record, std::string_view word);
+  Task<Result<std::optional<catalog::Database>>> FindOutdated(const Holdings& holdings);
+  void Warn(std::string_view why, std::string_view word);
   Task<> GuardAddress();
   Task<> OutlastCatalog();
 

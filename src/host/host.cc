@@ -150,12 +150,18 @@ Task<Result<>> Host::Enlist() {
   const catalog::Successor self{{{.peer = options_.self.peer}, options_.process, volumes_.seats()},
                                 options_.runs,
                                 options_.stopped_at};
+  const auto falls_short_of = [this](const LogEnd& end) {
+    const replication::Replica* const replica = replicas_.Find(end.db);
+    return replica != nullptr && !replica->context().failure &&
+           replica->store().history().last() < end.committed;
+  };
   const Enlistment::Holdings holdings{volumes_.labelled_seats(), [this] { return StoredRecords(); },
-                                      [this](DbId id) { return CouldLead(id); }};
+                                      [this](DbId id) { return CouldLead(id); }, falls_short_of};
   NEAP_CO_TRY(co_await enlistment_.Begin(self, holdings));
   co_await roll_call_.Call(listening_);
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
+  scope_.Spawn(KeepLogEndsNoted(replicas_));
   co_await listening_.Get();
   co_await directory_.WaitReady();
   co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
@@ -385,6 +391,9 @@ Task<> Host::HandOver() {
     return MayLeadAlone(entry.second->record(), options_.self.name);
   };
   if (std::ranges::any_of(replicas_.all(), alone)) {
+    LogEnds noted;
+    std::ignore =
+        co_await io::WithTimeout(runtime_, replication::kSilence, NoteLogEnds(replicas_, noted));
     std::ignore =
         co_await io::WithTimeout(runtime_, replication::kSilence, enlistment_.incarnation().End());
   }
