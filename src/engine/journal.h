@@ -31,6 +31,9 @@ class Journal {
   [[nodiscard]] virtual Duration Lag() { return {}; }
   // Whether that is because one of two clocks has run ahead. See clock::Estimate::contested.
   [[nodiscard]] virtual bool time_contested() const { return false; }
+  // The latest time of day that a client may have been told. The lag can shrink, but this can't.
+  [[nodiscard]] virtual Instant told_time() const { return {}; }
+  virtual void NoteToldTime(Instant /*time*/) {}
   // The last entry's time and place. Nothing may be seen to expire later than logged_key_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;

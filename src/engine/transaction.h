@@ -120,6 +120,9 @@ class Transaction {
   // How far now() may be behind the truth. Zero unless the replicas' clocks disagree.
   [[nodiscard]] virtual Duration Lag() const { return {}; }
   [[nodiscard]] virtual bool LagsTooFar() const { return Lag() > kMostLag; }
+  // The time of day, for a client. It is before none that was told before this began, unless a
+  // clock has been set back.
+  [[nodiscard]] virtual Instant TellTime() const { return now() + Lag(); }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }
   // The same for an expiry that is given to NoteExpiry, and used for nothing else.

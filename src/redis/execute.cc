@@ -156,7 +156,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
 Task<Result<>> TellTime(Call& call) {
   const Duration lag = call.transaction.Lag();
   if (call.transaction.LagsTooFar()) co_return engine::ClocksDiffer("tell the time", lag);
-  call.reply.Bulks(TimeWords(call.transaction.now() + lag));
+  call.reply.Bulks(TimeWords(call.transaction.TellTime()));
   co_return {};
 }
 

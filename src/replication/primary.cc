@@ -97,6 +97,7 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
     const std::optional<Beat> mark = time.Begin();
     const LogIndex before = last().index;
+    const std::uint64_t told_ahead = clock_.times_told_ahead();
     request.begun = true;
     const Result<LogIndex> ran = co_await engine_.Transact(intent, body);
     // Any other refusal may rest on data that a later primary has changed, or will not have.
@@ -107,7 +108,8 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     request.executed = true;
     bool timely = time.BorneOut();  // Or else it has written nothing.
     request.logged = ran && intent.writes && awaited > before && timely;
-    const std::optional<Instant> postdated = time.Postdated();
+    std::optional<Instant> postdated = time.Postdated();
+    if (clock_.times_told_ahead() > told_ahead) postdated = std::max(postdated, {clock_.told()});
 
     if (!timely) timely = co_await time.AskClocks();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();

@@ -72,6 +72,8 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   [[nodiscard]] Instant Now() override { return clock_.Now(); }
   [[nodiscard]] Instant KeyTime(Instant time) const override { return clock_.KeyTime(time); }
   [[nodiscard]] Duration Lag() override { return clock_.lag(); }
+  [[nodiscard]] Instant told_time() const override { return clock_.told(); }
+  void NoteToldTime(Instant time) override { clock_.NoteTold(time); }
   [[nodiscard]] bool time_contested() const override { return clock_.contested(); }
   [[nodiscard]] const PrimaryClock& clock() const { return clock_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }

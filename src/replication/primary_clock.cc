@@ -70,6 +70,15 @@ void PrimaryClock::Start(engine::Engine& engine) {
   const bool lost = store_.setback().offset != logged_setback_.offset;
   time_.emplace(logged_record_, lost ? logged_setback_ : store_.setback(), history.time(),
                 SourceOf(store_.record(), context_.directory), OwnMark(context_));
+  // The last primary told the time by its own clock, which may be ahead of this one and still
+  // right.
+  const Uptime now = context_.runtime.Now();
+  const Instant limit = context_.runtime.WallTime() + clock::kLeastStep;
+  const Witnesses others = followers_.OtherClocks(now);
+  for (const Link* const link : others.links()) {
+    const Instant shows = link->sample().clock.latest + (now - link->sample().answered);
+    if (shows <= limit) told_ = std::max(told_, shows);
+  }
   Review();
 }
 
@@ -86,7 +95,14 @@ Instant PrimaryClock::Now() {
     Conclude(look);
   }
   lag_ = time_->Lag(clocks);
+  // What a wrong clock has told is no reason to be wrong for longer.
+  if (lag_ < 0s || told_ > KeyTime(time_->log_time()) + lag_ + clock::kSlack) told_ = {};
   return time_->log_time();
+}
+
+void PrimaryClock::NoteTold(Instant time) {
+  told_ = std::max(told_, time);
+  if (time_ && time > KeyTime(time_->log_time())) ++times_told_ahead_;
 }
 
 // A look costs too much to take for each request.

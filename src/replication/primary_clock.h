@@ -37,11 +37,15 @@ class PrimaryClock {
   // The engine must outlive this.
   void Start(engine::Engine& engine);
 
-  // See engine::Journal for these four.
+  // See engine::Journal for these six.
   [[nodiscard]] bool contested() const { return estimate_.contested(); }
   [[nodiscard]] Instant Now();
   [[nodiscard]] Duration lag() const { return lag_; }
   [[nodiscard]] Instant KeyTime(Instant time) const;
+  [[nodiscard]] Instant told() const { return told_; }
+  void NoteTold(Instant time);
+  // How often a time was told that the keys' had yet to reach.
+  [[nodiscard]] std::uint64_t times_told_ahead() const { return times_told_ahead_; }
   // The keys' time, if that is the time of day. It changes nothing, so any thread may ask.
   [[nodiscard]] std::optional<Instant> PeekKeyTime() const;
 
@@ -79,6 +83,8 @@ class PrimaryClock {
   std::optional<clock::DatabaseTime> time_;
   clock::Estimate estimate_;
   Duration lag_{};
+  Instant told_{};
+  std::uint64_t times_told_ahead_ = 0;
   clock::Record logged_record_;
   clock::Setback logged_setback_;
 
