@@ -64,6 +64,11 @@ class Attempt final : public Transaction, public internal::Linked {
   }
   [[nodiscard]] Duration Lag() const override { return std::max(lag_, Duration{}); }
   [[nodiscard]] bool LagsTooFar() const override { return lag_ > most_lag_; }
+  [[nodiscard]] Instant TellTime() const override {
+    const Instant time = std::max(Transaction::TellTime(), told_before_);
+    context_.journal.NoteToldTime(time);
+    return time;
+  }
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family).has_ttl();
   }
@@ -252,6 +257,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Instant now_;   // The keys' time.
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
   Duration most_lag_;
+  Instant told_before_ = context_.journal.told_time();
   Expiry first_put_to_expire_ = Expiry::max();
   Uptime began_;
   std::optional<Accesses::Writer> writer_;
