@@ -13,8 +13,18 @@ The first version fell back on its own clock as soon as the last neighbour refus
 **Cost.** Its commands that need the time wait for a neighbour's heartbeat. If both neighbours freeze, they wait up to 3 s. In a cluster of two machines, the other's fast clock can now [refuse them](21.71-an-outvoted-clock.md).
 The tests of an only clock had used a lone replica among five machines. They now put its fellow hosts on its machine, and assert what they did.
 
-**What has no fix.** A lone replica that reaches no other host within 3 s, or whose last neighbour has [stopped in order](22.84-waiting-for-a-host-that-had-stopped.md), goes by its own clock and [any lead that it last heard](22.80-a-dead-neighbours-fast-clock.md). A pause leaves no trace in the machine that was paused.
-Refusing instead would stop every time to live on the survivor of two machines, and etcd tells its time only to the second. This is the promise's limit of an only clock that is wrong.
-A fast clock then expires keys early too. Seed 5206 of the random test, one in 300, showed that with one neighbour dead and the other paused for 3.5 s.
+## With no other host left
 
-**Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. `ShouldEndNoLockEarlyThoughNoOtherHostIsLeft` is expected to fail. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.
+A lone replica that reached no other host within 3 s, or whose last neighbour had [stopped in order](22.84-waiting-for-a-host-that-had-stopped.md), still went by its own clock and [any lead that it last heard](22.80-a-dead-neighbours-fast-clock.md).
+Seed 5206 of the random test, one in 300, expired keys early with one neighbour dead and the other paused for 3.5 s. That had been called an only clock, but workers have clocks too.
+
+- A reply that rests on the time now waits for the clock of a worker on another machine (`Arbiter::AskWorker`), and allows for its lead. Another worker, or etcd, can outvote that one.
+- A step forward expired keys at once, half a second before a [hearing](21.71-an-outvoted-clock.md) would have outvoted it. The time now waits for the 2 s in which a step is doubted.
+
+**Cost,** only while no other host is heard. Such a reply waits for a round trip or two to a worker. Silent workers hold it up once, for 0.5 s each and three at most. A fast worker that nothing outvotes counts like a fast neighbour.
+
+**What has no fix.** With no worker on another machine either, nothing shows a pause: it leaves no trace in the machine that was paused. That run reads just like one with no pause, in which the survivor of two machines must serve.
+etcd may be elsewhere, but tells its time only to the second. To bear a time out within 0.2 s, each command would have to wait for that second to turn. This is the promise's limit of an only clock that is wrong.
+A step forward that fewer than two other machines can outvote is believed after those 2 s.
+
+**Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. Of `ALoneReplicaWithNoOtherHostLeft`, `ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither` is expected to fail. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.

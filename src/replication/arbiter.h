@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "clock/outvoted.h"
+#include "clock/premise.h"
 #include "replication/links.h"
 
 namespace neap::replication {
@@ -27,6 +28,14 @@ class Arbiter {
   // A reading of that, or of a peer's, less any error that is known.
   [[nodiscard]] clock::Reading CorrectOwn(const clock::Reading& reading) const;
   [[nodiscard]] clock::Reading Correct(const Link& link, const clock::Reading& reading) const;
+  // These three are for a lone replica that hears no other host, so that a worker stands in for
+  // one. How far this host's clock may be slow, if the worker's was ahead of it. Otherwise zero.
+  [[nodiscard]] Duration WorkersLead() const;
+  // Whether one is likely to answer, and none has been asked since that time.
+  [[nodiscard]] bool AwaitsWorker(Uptime since) const;
+
+  // Returns when the next has answered, or none will. Callers share their calls.
+  Task<> AskWorker();
 
  private:
   struct Finding {
@@ -38,9 +47,17 @@ class Arbiter {
   [[nodiscard]] bool InDispute() const;
   Task<> Run();
   Task<> Review();
+  [[nodiscard]] std::vector<catalog::Node> WorkersElsewhere() const;
+  Task<> SampleWorker();
 
   Commons& commons_;
   std::map<const Link*, Finding> findings_;
+  std::optional<clock::Sample> worker_sample_;
+  bool worker_outvoted_ = false;
+  bool workers_silent_ = false;
+  std::size_t worker_turn_ = 0;
+  Signal worker_sampled_;
+  Scope sampling_;
   Scope scope_;
 };
 

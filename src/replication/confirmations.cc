@@ -39,6 +39,9 @@ Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premis
     return {.lacking = 1, .link_awaited = true};
   }
   const Arbiter& arbiter = context_.commons.arbiter;
+  if (others.links().empty() && followers_.Alone() && arbiter.AwaitsWorker(premise.came.uptime)) {
+    return {.lacking = 1, .worker_awaited = true};
+  }
   Votes votes{.lacking = others.links().empty() ? 1 : 2};
   Instant came = premise.came.wall;
   if (others.links().empty()) came += followers_.LastLead();
@@ -63,6 +66,10 @@ Task<bool> Confirmations::AskClocks(Beat mark, clock::Premise premise) {
   while (true) {
     const Votes votes = Poll(mark, premise);
     if (votes.lacking <= 0) co_return true;
+    if (votes.worker_awaited) {
+      co_await context_.commons.arbiter.AskWorker();
+      continue;
+    }
     for (Link* const link : votes.undecided) link->Want(mark);
     if (!votes.link_awaited && votes.lacking > std::ssize(votes.undecided)) co_return false;
     ListenToClocks();

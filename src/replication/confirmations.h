@@ -61,6 +61,7 @@ class Confirmations final : Confirmer::Listener {
     std::ptrdiff_t lacking = 0;
     boost::container::small_vector<Link*, 4> undecided;
     bool link_awaited = false;  // No other clock can be heard yet.
+    bool worker_awaited = false;
   };
 
   struct ClockListener final : Confirmer::Listener {

@@ -92,7 +92,9 @@ Witnesses Followers::OtherClocks(Uptime now) const {
 }
 
 Duration Followers::LastLead() const {
-  return quorum_ == 1 ? context_.commons.neighbours.LastLead(context_.commons.arbiter) : 0s;
+  if (quorum_ > 1) return {};
+  const Arbiter& arbiter = context_.commons.arbiter;
+  return std::max(context_.commons.neighbours.LastLead(arbiter), arbiter.WorkersLead());
 }
 
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
@@ -111,8 +113,11 @@ clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) 
   const Witnesses witnesses = OtherClocks(now);
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
   if (quorum_ == 1) {
-    // What has expired stays so, and the other machine may only be restarting.
-    if (AwaitsAClock() && arbiter.OwnMayBeFast()) return estimate.Hear(now, reading, {});
+    // What has expired stays so, and the other machine may only be restarting. Or workers and
+    // etcd may be about to outvote a step.
+    const bool just_stepped = reading.latest - reading.earliest > clock::kLeastStep;
+    if ((AwaitsAClock() || just_stepped) && arbiter.OwnMayBeFast())
+      return estimate.Hear(now, reading, {});
     return only_clock(arbiter.CorrectOwn({wall, wall + LastLead()}));
   }
   // Left on one machine, it has that one's clock, and what that would read without its error.

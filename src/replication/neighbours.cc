@@ -50,10 +50,9 @@ Duration Neighbours::LastLead(const Arbiter& arbiter) const {
   std::optional<Duration> least;
   for (const std::shared_ptr<Link>& link : chosen_) {
     if (link->answered_beat() == 0 || last - link->last_pong() >= kTicksPerPing * kTick) continue;
-    const clock::Sample& sample = link->sample();
-    const clock::Reading read = arbiter.Correct(*link, sample.clock);
-    if (read.earliest + (now.uptime - sample.answered) <= now.wall + clock::kLeastStep) return {};
-    const Duration lead = read.latest + (now.uptime - sample.asked) - now.wall;
+    clock::Sample sample = link->sample();
+    sample.clock = arbiter.Correct(*link, sample.clock);
+    const Duration lead = Lead(sample, now);
     least = std::min(least.value_or(lead), lead);
   }
   return least.value_or(Duration::zero());

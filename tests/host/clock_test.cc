@@ -165,8 +165,10 @@ TEST(Clocks, EntriesThatWereDeliveredByAFastOneCanBeClaimedOnceItIsRight) {
   cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
   ASSERT_TRUE(cluster.Settle());
   for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+  cluster.worker().Kill();
   cluster.world().RunFor(3s);
   cluster.machine(0).runtime().SetClockError(1h);
+  cluster.world().RunFor(3s);  // Until the step is believed.
   ASSERT_EQ(cluster.Do(0, {"XGROUP", "CREATE", "jobs", "g", "$", "MKSTREAM"}), "OK");
   ASSERT_EQ(cluster.Do(0, {"XADD", "jobs", "1", "f", "v"}), "1-0");
   cluster.Do(0, {"XREADGROUP", "GROUP", "g", "dead", "STREAMS", "jobs", ">"});

@@ -400,15 +400,60 @@ TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
   WakeAndExpectRightAnswers({0, 1, 2});
 }
 
-TEST_F(StandstillOfALoneReplica, ShouldEndNoLockEarlyThoughNoOtherHostIsLeft) {
-  for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
-  world.RunFor(5s);
-  Prepare(30min);
-  const Instant asked = world.WallTime() + 700ms;
-  const bool locked = SendInAStandstill({"SET", "lock", "v", "EX", "5"}).text == "OK";
-  runtime(0).SetClockError(0s);
-  world.RunFor(asked + 5s - (2 * kPromisedError) - world.WallTime());
-  const bool early = locked && cluster.Do(0, {"EXISTS", "lock"}) == "0";
+class ALoneReplicaWithNoOtherHostLeft : public StandstillOfALoneReplica {
+ protected:
+  void SetUp() override {
+    StandstillOfALoneReplica::SetUp();
+    world.consensus().SetOwnClock(true);
+    cluster.StartWorker();
+    for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+    world.RunFor(5s);
+    Prepare(30min);
+  }
+  bool ALockEndsEarly() {
+    const Instant asked = world.WallTime() + 700ms;
+    EXPECT_EQ(SendInAStandstill({"SET", "lock", "v", "EX", "5"}).text, "OK");
+    runtime(0).SetClockError(0s);
+    world.RunFor(asked + 5s - (2 * kPromisedError) - world.WallTime());
+    return cluster.Do(0, {"EXISTS", "lock"}) == "0";
+  }
+  void ExpectAnExactLifeAtOnce() {
+    const Duration began = world.elapsed();
+    ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "5"}), "OK");
+    EXPECT_EQ(cluster.Do(0, {"TTL", "lock"}), "5");
+    EXPECT_LT(world.elapsed() - began, 200ms);
+  }
+};
+
+TEST_F(ALoneReplicaWithNoOtherHostLeft, LearnsOfAStandstillFromAWorker) {
+  EXPECT_FALSE(ALockEndsEarly());
+}
+
+TEST_F(ALoneReplicaWithNoOtherHostLeft, IsNotMisledByOneThatEtcdOutvotes) {
+  cluster.worker().runtime().SetClockError(1h);
+  ExpectAnExactLifeAtOnce();
+}
+
+TEST_F(ALoneReplicaWithNoOtherHostLeft, WaitsOnlyOnceForOneThatIsSilent) {
+  cluster.worker().runtime().Pause();
+  ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "5"}), "OK");
+  ExpectAnExactLifeAtOnce();
+  cluster.worker().runtime().Resume();
+  world.RunFor(2s);
+  EXPECT_FALSE(ALockEndsEarly());
+}
+
+TEST_F(ALoneReplicaWithNoOtherHostLeft, ExpiresNothingByALeapThatTheWorkerAndEtcdOutvote) {
+  ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "60"}), "OK");
+  runtime(0).SetClockError(1h);
+  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) ASSERT_EQ(cluster.Do(0, {"GET", "lock"}), "v");
+  world.RunFor(1min);
+  EXPECT_EQ(cluster.Do(0, {"GET", "lock"}), "(nil)");
+}
+
+TEST_F(ALoneReplicaWithNoOtherHostLeft, ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither) {
+  cluster.worker().Kill();
+  const bool early = ALockEndsEarly();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(early) << "bug 22.100", "bug 22.100");
 }
 
