@@ -12,4 +12,4 @@
 
 **Why it was missed.** The primary must die between a file's arrival and its edit, while such a request stands.
 
-**Test.** The one that found it, which shows it only by its present timing. One that killed the primary as soon as a backup had a spare did not fail, and was not kept.
+**Test.** `Spares.OneThatIsOlderThanTheSlicesLeavesThoughARequestIsAheadOfThem` hands a backup the file itself. One that killed the primary as soon as a backup had a spare did not fail, and was not kept.

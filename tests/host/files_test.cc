@@ -423,5 +423,31 @@ TEST(Spares, OneOfUnknownAgeHoldsUpNoPurge) {
   EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
 }
 
+// A fast clock made that request. No rewrite reaches its time, but later requests have their own.
+TEST(Spares, OneThatIsOlderThanTheSlicesLeavesThoughARequestIsAheadOfThem) {
+  Cluster cluster(3);
+  sim::World& world = cluster.world();
+  cluster.Change([&](catalog::Database& record) {
+    record.settings.interval = 100s;
+    record.settings.purge_before = world.WallTime() + 1h;
+  });
+  cluster.Fill(0, 10, "kept");
+  world.RunFor(1s);
+  {
+    files::FileStore& store = cluster.replica(0).context().files;
+    const auto writer = world.Run(store.Create(Cluster::kDb, world.WallTime())).value();
+    ASSERT_TRUE(world.Run(writer->Append(Bytes(std::string("a-doomed-value")))));
+    const files::WrittenFile made = world.Run(writer->Finish()).value();
+    ASSERT_TRUE(world.Run(cluster.replica(1).store().holdings().Stock({.db = Cluster::kDb,
+                                                                       .files = {made.info},
+                                                                       .floor = world.WallTime(),
+                                                                       .of_job = true,
+                                                                       .within = 50min})));
+  }
+  ASSERT_FALSE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+  world.RunFor(5min);
+  EXPECT_TRUE(cluster.machine(1).disk().Search("a-doomed-value").empty());
+}
+
 }  // namespace
 }  // namespace neap::host
