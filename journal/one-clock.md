@@ -2,7 +2,7 @@
 
 Bugs 12.4 and [9.303](bugs/9.303-a-time-that-is-ahead.md). A database's time could not fall, so after a fast clock it stood still until the clock caught up.
 With the clock ten minutes fast for a moment, `EX 1` then lasted ten minutes, and a key with `EXAT` five minutes ahead was confirmed and gone.
-The simulation missed that because it gives no database a wrong clock as its only one. `AWanderingClock` in `tests/admin/clocks_test.cc` now does, at random.
+The simulation missed that because it gives no database a wrong clock as its only one. `AWanderingClock` in `tests/admin/one_machine_test.cc` now does, at random.
 
 ## Expiries
 

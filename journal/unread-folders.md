@@ -36,12 +36,10 @@ and makes two calls to each former holder, or to every host if its record rememb
 
 **What it can't know.** A copy on which no host has ever started, like any snapshot. The original of a copy that a host moved to under version 0.3. For a record of format 3, a folder that had erased it, and that its host left, or was removed with, before the upgrade.
 
-**`purged_through` still leaves them out,** which is open. Three tests of `AnUnreadFolder` are expected to fail.
-
-- For 4.1 and 9.20, nothing tells a disk that has gone back from one that has only died. The figure would have to be unknown for every database that was ever on a host, whenever that host or a disk of it is away.
-  That takes back true claims at each crash, which was [4.10](bugs/4.10-claims-taken-back.md).
-- For 12.8, nobody can read the original, or see that `mv` has removed it. Counting it would stop the figures of all that host's databases, and have them called late, until an operator gave it up.
-  That could be built, and has not been.
+**`purged_through`** [counts an original](bugs/12.8-the-original-of-a-copied-folder.md). For 4.1 and 9.20 no fix is possible, and two tests of `AnUnreadFolder` are expected to fail.
+Take a database that has left a folder, and whose figure has since passed a delete. In one history that folder's disk, or its host, then dies. In the other the disk first goes back to before the move, and then dies in the same way.
+Nobody reads it in either, so every node sees the same and gives the same figure. The first history must keep it, since the figure survives a failover and a failed disk affects only the replicas on it. In the second it is false.
+It was false from the moment that the disk went back, which no node can see even if the host has only just stopped.
 
 **Tests.** `tests/admin/unread_test.cc` and `tests/purge/former_holders_test.cc`. The simulation missed these because it excused a disk that had gone back until its host had started.
 It now excuses none from a purge that names no folder (`Markers::CheckEveryCopy`). That is a weak net: with the fix taken out, 201 seeds still passed. It needs a move, a disk

@@ -13,7 +13,7 @@ Until then the account has every place behind the request, and the command follo
 
 Before format 3 no primary can tell its time. If `--wait` has seen a place's time ahead of its request, it asks again once the clocks have caught up. A request that nobody watches still does too little there.
 
-**Tests.** `SharedClockInAFailover`, `SharedClock.SparesNoDeletionFromAPurgeThatIsWatchedBeforeFormat3` and `TheOnlyClock.NorFromOneThatIsOnlyRecordedWhileItsHostIsAway`, in `tests/admin/clocks_test.cc`.
+**Tests.** `SharedClockInAFailover`, `SharedClock.SparesNoDeletionFromAPurgeThatIsWatchedBeforeFormat3` and `TheOnlyClock.NorFromOneThatIsOnlyRecordedWhileItsHostIsAway`, in `tests/admin`.
 
 **Cost.** A new field in the record, and one more swap for a purge that no primary answered. If etcd goes down between the two, the purge is carried out, but reads as `purging` until etcd is back.
 

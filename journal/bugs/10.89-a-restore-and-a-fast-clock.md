@@ -13,7 +13,7 @@ A clone on the same machine is checked likewise. An image also has a step that i
 **Why a true figure is given up too.** After a reboot, or on another machine, a backup by a right clock is byte for byte one that a fast clock could have made a little earlier. So "`purged_through` survives a restore" and
 "it never claims too much" can't both hold for it, and the second matters more. A backup that was made before this fix does not say how many clocks it had, and is believed as before.
 
-**Tests.** `OneMachine.RestoresNoFalseClaim` and `TheOnlyClockStillFast.NorDoesARestoreOfItsBackup`, in `tests/admin/clocks_test.cc`. Two more there show that a figure which can be checked is kept.
+**Tests.** `OneMachine.RestoresNoFalseClaim` and `TheOnlyClockStillFast.NorDoesARestoreOfItsBackup`, in `tests/admin`. Two more there show that a figure which can be checked is kept.
 
 **Cost.** A new field in a backup's index. Such a restore reads as `unknown` in `neap purges` for up to an interval, unless it is purged. A backup of a lone replica asks other hosts the time.
 

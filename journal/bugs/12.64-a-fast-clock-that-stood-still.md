@@ -1,6 +1,6 @@
 # 12.64: a fast clock that stands still until it is right
 
-**Fixed where a host saw the clock step in this boot, or hears another machine.** The rest is open.
+**Fixed where the clock stepped after a host had started in this boot, or a host hears another machine.** For the rest no fix is possible.
 
 The only clock is 15 s fast, a rewrite runs, and a key is deleted. The machine is then paused for 15 s with all of its clocks standing still.
 Its clock is now right, and no step was ever made. `purged_through` passes the delete, while the value is still on disk. The next rewrite or `db purge` removes it.
@@ -17,11 +17,18 @@ A lone replica in a fleet of several machines now [goes by their clocks too](22.
 **Cost.** After a true step forward on one machine, the figure is that much too early until the next reboot. A replica's report has one more field, from format 5.
 Waiving the steps while nothing has been written since the rewrite would make the figure fall at the next write.
 
-## What is open
+## Steps that were not counted at first
 
-- The clock was fast from the machine's boot, or became so by drift. No program can tell, as shown below.
-- It was stepped while no host ran, or every host that saw the step died before it could store it, or lost that file. A host could note its clock at every start, but would not know when in its absence the step came, so the figure would fall. That was not tried.
-- A lone replica in a fleet of several machines hears none of them. Its steps are not reported.
+**One that came while no host ran.** Each host now writes that file at its first start in a boot, so the next start measures any step since. It dates the step right after its last entry, so that no rewrite's figure falls.
+A host that was stopped for longer dates it too early. So of hosts that report the same steps, the latest dates count.
+
+**One of a lone replica that heard no other machine.** Such a step now counts for the times until another machine's clock agrees again (`Leap::until`). One that is agreed with at once, as after a pause, is forgotten.
+
+**Cost.** One small file for each host and boot, on one machine. A clock that is rightly set forward while the hosts are stopped now [holds the figure back](22.190-a-slow-clock-that-is-put-right.md) too.
+
+## What has no fix
+
+The clock was fast before any host started in this boot, or became so by drift. So it is if every host has lost that file, or a lone replica that hears nobody was stopped during the step. Nothing then records an earlier reading.
 
 ## Why no program can tell if there was no step
 
@@ -43,5 +50,5 @@ In the second run the delete was at `D - d`, so the claim is true only if `C <= 
 
 The claim is true by that machine's own clock, so it is wrong by no more than that clock was. `db purge --wait` still removes all that was deleted before it.
 
-**Tests.** `AFastClockThatStandsStillUntilItIsRight`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight`.
-The simulation has no cluster on one machine. `ShouldLeaveNoneIfNoHostSawItStep` boots with a fast clock, and is expected to fail.
+**Tests.** `AFastClockThatStandsStillUntilItIsRight`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight` and `NorIfNoOtherMachineIsHeardUntilThen`.
+The simulation has no cluster on one machine. `ShouldLeaveNoneIfItWasFastFromTheBoot` boots with a fast clock, and is expected to fail.

@@ -16,4 +16,4 @@
 
 **Tests.** `AFastClockThatStandsStillUntilItIsRight.NorOnceEveryHostHasRestarted` and `NorIfItHadOnceBeenSetBack`; `OneMachine.TakesNoClaimBackForASecondStepForward`.
 
-**22.190, open.** A test of this fix set the clock back an hour and then right, and `purged_through` stayed an hour behind. The fix stays, since a false claim is worse. `OneMachine.ShouldClaimAPurgeOnceASlowClockIsPutRight` is expected to fail.
+That cost was later reported as [22.190](22.190-a-slow-clock-that-is-put-right.md).

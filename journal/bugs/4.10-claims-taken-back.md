@@ -25,4 +25,6 @@ same whether they died before a purge or after it. Peers could pass on some figu
 
 Both figures are true: the later one claims less. Showing none without etcd would only move the fall, to the moment that etcd goes. `test_nor_is_one_that_was_shown_while_etcd_was_down` is expected to fail.
 
+Showing no more than the noted figure during an outage would keep it from falling when etcd returns. But it would still fall to unknown when a host goes, and would hide every purge that is carried out meanwhile.
+
 An empty database is purged through now, which no clock may vouch for in the catalog. So it is noted only about once an interval.

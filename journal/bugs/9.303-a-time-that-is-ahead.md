@@ -32,7 +32,7 @@ That fix caused [10.48](10.48-a-look-moved-the-time.md).
 Its tester also found that several replicas on one machine missed the step while they were idle. Their primary now compares its time with the time since boot whenever it works it out.
 The test is `ThatAllHostsShareLeavesNoFalseClaim`.
 
-**Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/clocks_test.cc`.
+**Tests.** `TheOnlyClock` and `TheOnlyClockUnseen` in `tests/admin/only_clock_test.cc`.
 
 **Cost.** With one replica, `db purge` logs one entry, and each database has a timer. A step back costs each such database an edit and perhaps a swap. A right clock that is wrongly set back looks the same,
 so it lowers true figures. Errors add up over a database's life, and once one is unknown, so is each later one. The manifest and a replica's report have a new field in format 3.

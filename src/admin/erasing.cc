@@ -47,7 +47,7 @@ Task<Result<std::optional<Database>>> Raise(Cluster& cluster, const DatabaseView
 // Whether the view's figure now stands. Fails only if the catalog does not answer.
 Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
   const purge::Account account = view.Account();
-  const Instant shown = account.Through();
+  const Instant shown = account.ThroughHolders();
   // An empty database is always purged through now, by clocks that may be wrong.
   if (!view.in_catalog || account.Behind(shown + 1us).empty() || Noted(view.record, shown))
     co_return true;
@@ -66,8 +66,8 @@ Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
     NEAP_CO_LET(const DatabaseView again, co_await ViewNow(cluster, view.record.id));
     const auto covered = [&](const catalog::Holder& one) { return starts.contains(one.host); };
     if (!std::ranges::all_of(again.record.holders, covered)) co_return false;
-    NEAP_CO_LET(record,
-                co_await Raise(cluster, again, starts, std::min(shown, again.PurgedThrough())));
+    NEAP_CO_LET(record, co_await Raise(cluster, again, starts,
+                                       std::min(shown, again.Account().ThroughHolders())));
   }
   co_return record&& Noted(*record, shown);
 }

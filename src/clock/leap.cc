@@ -9,10 +9,26 @@
 namespace neap::clock {
 
 Instant Discount(std::span<const Leap> leaps, Instant time) {
-  for (const auto& [from, length] : leaps | std::views::reverse) {
-    if (time > from) time = std::max(from, time - length);
+  for (const auto& [from, length, until] : leaps | std::views::reverse) {
+    if (time > from && time <= until.value_or(time)) time = std::max(from, time - length);
   }
   return time;
+}
+
+bool SameSteps(std::span<const Leap> one, std::span<const Leap> other) {
+  const auto near = [](Duration left, Duration right) { return abs(left - right) < kTolerance; };
+  return std::ranges::equal(one, other, near, &Leap::length, &Leap::length);
+}
+
+void Leaps::NoteUnheard() {
+  for (Leap& leap : steps) leap.until = leap.until.value_or(Instant::max());
+}
+
+void Leaps::NoteAgreed() {
+  std::erase_if(steps, [](const Leap& leap) { return !leap.until; });
+  for (Leap& leap : steps) {
+    if (!leap.over()) leap.until = read;
+  }
 }
 
 bool Leaps::Note(Uptime now, Instant wall) {
@@ -23,7 +39,7 @@ bool Leaps::Note(Uptime now, Instant wall) {
     return true;
   }
   if (step > -kTolerance || steps.empty()) return false;
-  while (step < Duration::zero() && !steps.empty()) {
+  while (step < Duration::zero() && !steps.empty() && !steps.back().over()) {
     step = steps.back().length += step;
     if (step < kTolerance) steps.pop_back();
   }

@@ -4,6 +4,7 @@
 // It may be fast by that much, and may then stand still until it is right, which nothing shows.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,18 +13,31 @@
 namespace neap::clock {
 
 struct Leap {
+  static constexpr std::size_t kFieldsInV4 = 2;
+
+  [[nodiscard]] bool over() const { return until && *until < Instant::max(); }
+
   Instant from{};  // What it last read before.
   Duration length{};
+  // In a cluster of several machines, it counts only once the host has heard none of them. This is
+  // then what the clock read when one next agreed with it, or the greatest time if none has.
+  std::optional<Instant> until;
 };
 
 // A true time that had come when the clock read `time`, unless it was fast before the first.
 [[nodiscard]] Instant Discount(std::span<const Leap> leaps, Instant time);
+// Whether they are equally long, whenever they came.
+[[nodiscard]] bool SameSteps(std::span<const Leap> one, std::span<const Leap> other);
 
 // Those of one boot.
 struct Leaps {
   // A step back undoes the latest, and is no credit against any to come. Returns whether `steps`
   // has changed.
   bool Note(Uptime now, Instant wall);
+  // The cluster has other machines, but none can be heard.
+  void NoteUnheard();
+  // Another machine's clock agrees with this one, as it was last read.
+  void NoteAgreed();
 
   Uptime read_at;
   Instant read{};

@@ -193,7 +193,7 @@ Task<Result<>> Host::Serve() {
   if (sound != folders.end()) {
     io::Disk& disk = volumes_.of(*sound).disk;
     co_await probation_.Begin(disk);
-    co_await RecallLeaps(replicas_.context(), disk);
+    co_await RecallLeaps(replicas_, disk);
     scope_.Spawn(StoreLeaps(replicas_.context(), disk));
   }
   scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));

@@ -5,11 +5,13 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "files/common.h"
+#include "replication/witnesses.h"
 
 namespace neap::host {
 namespace {
 
 constexpr const char* kPath = "neap-clock-leaps";
+constexpr Duration kLookEvery = 1s;
 
 struct Stored {
   std::uint64_t boot = 0;
@@ -28,36 +30,67 @@ Task<Result<Stored>> Read(io::Disk& disk) {
 
 Task<Result<>> Write(const replication::Context& context, io::Disk& disk) {
   const clock::Leaps& leaps = context.links.NoteLeaps();
-  if (leaps.steps.empty()) return files::RemoveIfThere(disk, kPath);
   const Stored stored{context.boot, leaps, Checksum(Encode(leaps))};
   return files::ReplaceFile(disk, kPath, Bytes(Encode(stored)), io::Lane::kCommit);
 }
 
+// A host that stored no step saw none for as long as it logged anything. So one that it finds as it
+// starts came after that, and takes back no figure of a rewrite.
+void SkipToLastEntry(clock::Leaps& leaps, replication::Replicas& replicas) {
+  Duration watched{};
+  for (const auto& [id, replica] : replicas.all()) {
+    const replication::Store& store = replica->store();
+    watched = std::max(watched, store.history().time() - store.setback().offset - leaps.read);
+  }
+  watched = std::min(watched, replicas.context().runtime.Now() - leaps.read_at);
+  leaps.read += watched;
+  leaps.read_at += watched;
+}
+
+// A lone replica goes by this host's clock while it hears no other machine's.
+void CompareWithNeighbours(const replication::Context& context) {
+  clock::Leaps leaps = context.links.NoteLeaps();
+  const replication::Neighbours& neighbours = context.commons.neighbours;
+  replication::Witnesses heard(context.links, leaps.read_at);
+  for (const auto& link : neighbours.links()) heard.Hear(*link);
+  const auto agrees = [&](const clock::Reading& other) {
+    return leaps.read <= other.earliest + clock::kLeastStep;
+  };
+  if (std::ranges::any_of(heard.clocks(), agrees)) leaps.NoteAgreed();
+  if (heard.clocks().empty() && !neighbours.links().empty() &&
+      !neighbours.Awaited(context.commons.arbiter)) {
+    leaps.NoteUnheard();
+  }
+  context.links.ResumeLeaps(std::move(leaps));
+}
+
 }  // namespace
 
-Task<> RecallLeaps(const replication::Context& context, io::Disk& disk) {
+Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
   Result<Stored> stored = co_await Read(disk);
-  if (stored) {
-    if (stored->boot == context.boot) context.links.ResumeLeaps(std::move(stored->leaps));
-    // It may be of an earlier boot, or the clock may have been put right meanwhile.
-    if (context.links.NoteLeaps().steps.empty()) std::ignore = co_await Write(context, disk);
-  } else if (stored.error().kind != ErrorKind::kNotFound) {
+  if (stored && stored->boot == replicas.context().boot) {
+    if (stored->leaps.steps.empty()) SkipToLastEntry(stored->leaps, replicas);
+    replicas.context().links.ResumeLeaps(std::move(stored->leaps));
+  } else if (!stored && stored.error().kind != ErrorKind::kNotFound) {
     spdlog::warn("earlier steps of the clock are forgotten: {}", stored.error().message);
   }
 }
 
 Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   replication::Links& links = context.links;
-  for (std::string stored = Encode(std::vector<clock::Leap>());;) {
-    std::string steps = Encode(links.NoteLeaps().steps);
-    if (steps == stored) {
-      co_await links.leaps_changed().Wait();
-      continue;
+  std::optional<std::string> stored;
+  if (const Result<Stored> found = co_await Read(disk); found && found->boot == context.boot) {
+    stored = Encode(found->leaps.steps);
+  }
+  while (true) {
+    if (!links.one_machine()) CompareWithNeighbours(context);
+    const std::vector<clock::Leap>& steps = links.NoteLeaps().steps;
+    // With no steps, the file is what shows one that comes while the host is stopped.
+    const bool counts = links.one_machine() || stored || (!steps.empty() && steps.front().until);
+    if (std::string encoded = Encode(steps); counts && encoded != stored) {
+      if (const Result<> written = co_await Write(context, disk)) stored = std::move(encoded);
     }
-    if (links.one_machine()) {
-      if (const Result<> written = co_await Write(context, disk)) stored = std::move(steps);
-    }
-    co_await io::Sleep(context.runtime, files::kDiskRetryDelay);
+    co_await io::WaitAtMost(context.runtime, kLookEvery, links.leaps_changed());
   }
 }
 

@@ -50,7 +50,11 @@ void DescribeClock(const Replica& replica, ReplicaReport& report) {
                        clock::Source::kSeveralMachines;
   }
   const replication::Context& context = replica.context();
-  if (context.links.one_machine()) report.leaps = context.links.NoteLeaps().steps;
+  for (const clock::Leap& leap : context.links.NoteLeaps().steps) {
+    if (context.links.one_machine() || (leap.until && replica.record().wanted.size() == 1)) {
+      report.leaps.push_back(leap);
+    }
+  }
 }
 
 ReplicaReport Describe(const Replica& replica, bool with_record) {

@@ -132,7 +132,8 @@ Trouble Silence(const NodeName& name, std::string_view error) {
 bool FreshCopy(const DatabaseView& view) {
   const purge::Account account = view.Account();
   const Instant created = view.record.created;
-  return account.Through() < created && account.now() < created + view.record.settings.interval;
+  return account.ThroughHolders() < created &&
+         account.now() < created + view.record.settings.interval;
 }
 
 Purge PurgeOf(const DatabaseView& view) {

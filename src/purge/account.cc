@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "purge/former_folders.h"
 #include "schedule/measures.h"
 
 namespace neap::purge {
@@ -32,11 +33,17 @@ bool Unchecked(const std::map<NodeName, Testimony>& testimonies, bool one_clock)
   return one_clock;
 }
 
+bool IsUnknownFolder(const catalog::Holder& entry) {
+  return entry.purged_through == kUnknown && FormerFolder::Of(entry);
+}
+
 }  // namespace
 
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
                  Instant asked, bool on_one_machine)
-    : created_(record.created), interval_(record.settings.interval) {
+    : unknown_folder_(std::ranges::any_of(record.removed, IsUnknownFolder)),
+      created_(record.created),
+      interval_(record.settings.interval) {
   if (record.undated_purges > 0) undated_ = record.settings.purge_before;
   // A holder that has nothing is purged through now, so one fast clock must not decide when that
   // is. Nor may one slow clock hide that a purge is late. Of two, either may be the wrong one.
@@ -100,7 +107,14 @@ Instant Account::Proved(const Line& line) const {
 
 Instant Account::LessLeaps(Instant through) const {
   Instant least = through;
-  for (const auto& leaps : leaps_) least = std::min(least, clock::Discount(leaps, through));
+  for (const auto& leaps : leaps_) {
+    // Of hosts that know of the same steps, one that was stopped then has dated them too early.
+    Instant best = Instant::min();
+    for (const auto& others : leaps_) {
+      if (clock::SameSteps(leaps, others)) best = std::max(best, clock::Discount(others, through));
+    }
+    least = std::min(least, best);
+  }
   return least;
 }
 
@@ -114,7 +128,9 @@ bool Account::AnyDiscounted() const {
   });
 }
 
-Instant Account::Through() const {
+Instant Account::Through() const { return unknown_folder_ ? kUnknown : ThroughHolders(); }
+
+Instant Account::ThroughHolders() const {
   Instant least = now_;
   for (const Line& line : lines_) least = std::min(least, Proved(line));
   return LessLeaps(least);

@@ -59,8 +59,11 @@ class Account {
   [[nodiscard]] bool AnyDiscounted() const;
 
   // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
-  [[nodiscard]] Instant Through() const;
+  [[nodiscard]] Instant ThroughHolders() const;
   [[nodiscard]] Instant Through(const NodeName& host) const;
+  // The database's figure. It is the holders', unless a folder that no host answers for may have
+  // anything at all, as the original of a copy may.
+  [[nodiscard]] Instant Through() const;
   // The places that may still hold something that was deleted before `target`, by the database's
   // time. For a request that no primary has dated, that is all of them.
   [[nodiscard]] std::vector<Line> Behind(Instant target) const;
@@ -88,6 +91,7 @@ class Account {
   clock::Setback setback_;
   std::vector<std::vector<clock::Leap>> leaps_;  // As each host saw them.
   bool unchecked_ = false;  // Its times go by one clock, and no holder that answered can check it.
+  bool unknown_folder_;
   std::optional<Instant> undated_;
   Instant created_;
   Duration interval_;

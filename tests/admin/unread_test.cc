@@ -126,11 +126,16 @@ TEST_F(AnUnreadFolder, ShouldCountIfItWentBackAndCannotBeRead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.20", "bug 9.20");
 }
 
-TEST_F(AnUnreadFolder, ShouldCountIfItsHostHasMovedToACopy) {
+TEST_F(AnUnreadFolder, CountsIfItsHostHasMovedToACopyUntilItIsGivenUp) {
   StartOnACopy(0, 1);
   rig.Fill(0, Rig::kKeys, "later");
-  const bool sound = ClaimIsTrue();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.8", "bug 12.8");
+  const Instant overwritten = world.WallTime();
+  EXPECT_TRUE(ClaimIsTrue());
+  EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
+  const std::set<purge::FormerFolder> named = Purge().former_folders;
+  ASSERT_THAT(named, SizeIs(1));
+  StartOn({1}, {named.begin()->id});
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), overwritten);
 }
 
 TEST_F(UnreadTest, SoIsOneThatRunsWithoutTheCatalog) {

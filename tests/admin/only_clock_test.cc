@@ -1,0 +1,258 @@
+// A lone replica's clock is set back, with no host on another machine to outvote it.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "admin/backup_folder.h"
+#include "admin/clocks.h"
+#include "admin/settings.h"
+#include "admin/survey.h"
+#include "tests/admin/one_wrong_clock.h"
+
+namespace neap::admin {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// The database has one replica, whose clock was once five minutes fast.
+class TheOnlyClock : public OneWrongClock {
+ protected:
+  void SetUp() override {
+    PurgeByAFastClock();
+    SetError(0s);
+    rig.world().RunFor(5s);
+    DeleteASecret();
+    deleted_ = rig.world().WallTime();
+  }
+  void PurgeByAFastClock() {
+    KeepTheOnlyClock();
+    Rest();
+    SetError(5min);
+    ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  }
+  bool Sound() {
+    return rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
+  }
+
+  Instant deleted_;
+};
+
+TEST_F(TheOnlyClock, SparesNoDeletionFromAPurge) {
+  const Instant began = rig.world().WallTime();
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  EXPECT_LE(purge.requested, began + 100ms);
+  ExpectIdle();
+}
+
+TEST_F(TheOnlyClock, NorFromOneThatIsAskedForWhileItsHostRestarts) {
+  rig.machine(0).Kill();
+  rig.desk().runtime().After(1s, [this] { rig.Start(0); });
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+TEST_F(TheOnlyClock, NorFromOneThatIsOnlyRecordedWhileItsHostIsAway) {
+  rig.machine(0).Kill();
+  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  rig.Start(0);
+  rig.world().RunFor(20s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  ExpectIdle();
+}
+
+TEST_F(TheOnlyClock, KeepsNoSliceDueAfterPurgesOfNothingAndARestart) {
+  ASSERT_EQ(rig.Do(0, {"FLUSHDB"}), "OK");
+  for (int i = 0; i < 4; ++i) rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  rig.machine(0).Kill();
+  rig.Start(0);
+  rig.world().RunFor(5s);
+  rig.Fill(0, 20, "value");
+  ExpectIdle();
+}
+
+TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
+  rig.machine(0).runtime().SetClockError(5min);
+  rig.world().RunFor(10s);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+}
+
+// Format 3 has no room for an offset, so the database's time waits.
+class TheOnlyClockAtFormat3 : public TheOnlyClock {
+ protected:
+  TheOnlyClockAtFormat3() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).runtime().set_format(Format::kV3);
+    }
+  }
+};
+
+TEST_F(TheOnlyClockAtFormat3, RefusesALifeThatItCouldNotKeep) {
+  EXPECT_THAT(rig.Do(0, {"SET", "k", "v", "EX", "1"}), HasSubstr("TRYAGAIN cannot set an expiry"));
+  EXPECT_THAT(rig.Do(0, {"PEXPIREAT", "k", MillisecondsIn(1min)}), HasSubstr("TRYAGAIN"));
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "600"}), "OK");
+  EXPECT_EQ(rig.Do(0, {"TTL", "k"}), "600");
+}
+
+TEST_F(TheOnlyClock, HasATimeThatRunsOnSoThatAPurgeEndsTheDoubt) {
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GE(purge.view.PurgedThrough(), deleted_);
+  EXPECT_LE(purge.view.PurgedThrough(), purge.requested + 1s);
+  rig.Change([](catalog::Database& record) { record.settings.interval = Rig::kInterval; });
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(Rig::kPurgeBound + Rig::kInterval);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_GT(view.PurgedThrough(), deleted_);
+  EXPECT_FALSE(view.Ailing());
+  EXPECT_LE(view.engine()->families[0].next_rewrite, view.asked + Rig::kInterval);
+}
+
+TEST_F(TheOnlyClockAtFormat3, ClaimsNothingUntilTheClocksCatchUp) {
+  rig.world().RunFor(10s);
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_LE(view.PurgedThrough(), deleted_);
+  EXPECT_TRUE(view.Account().InDoubt());
+  EXPECT_THAT(view.WhyOverdue(), HasSubstr("ahead of every clock"));
+}
+
+TEST_F(TheOnlyClock, ClaimsNothingFalseAfterwards) {
+  rig.world().RunFor(6min);
+  EXPECT_TRUE(Sound());
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
+  EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+  rig.machine(0).Kill();
+  EXPECT_TRUE(Sound());
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+
+  const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GE(rig.Show("acme").PurgedThrough(), purge.requested);
+}
+
+TEST_F(TheOnlyClock, NorDoesItsFigureInTheCatalog) {
+  rig.machine(0).Kill();
+  rig.world().RunFor(6min);
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClock, NorDoesItsClone) {
+  rig.world().RunFor(6min);
+  rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
+  EXPECT_LE(rig.Show("copy").PurgedThrough(), deleted_);
+}
+
+TEST_F(TheOnlyClock, NorAfterASecondStep) {
+  SetError(-1min);
+  rig.world().RunFor(8min);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ - 1min);
+}
+
+TEST_F(TheOnlyClock, HoldsUpNoPurgeThatEndsAfterItHasCaughtUp) {
+  rig.worker().runtime().Pause();
+  const Instant target = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).target;
+  rig.world().RunFor(6min);
+  rig.worker().runtime().Resume();
+  rig.world().RunFor(2min);
+  EXPECT_THAT(rig.Show("acme").Account().Behind(target), IsEmpty());
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+// Its host is stopped while the clock is set back. The secret was deleted after the last rewrite.
+class TheOnlyClockUnseen : public TheOnlyClock {
+ protected:
+  void SetUp() override {
+    PurgeByAFastClock();
+    DeleteASecret();
+    deleted_ = rig.world().WallTime();
+    rig.machine(0).Kill();
+    SetError(0s);
+  }
+};
+
+TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
+  rig.world().RunFor(3min);
+  rig.Start(0);
+  rig.world().RunFor(3min);
+  const DatabaseView view = rig.Show("acme");
+  EXPECT_EQ(view.PurgedThrough(), purge::kUnknown);
+  EXPECT_THAT(view.WhyOverdue(), HasSubstr("set back"));
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
+}
+
+// Its host takes the start for a reboot. Its disk and its clock are then just what a right clock
+// and a shorter stop would have left.
+TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseIfTheStopOutlastsTheError) {
+  rig.world().RunFor(6min);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+}
+
+// The catalog's figure went by the fast clock, and nobody who knows of the step answers.
+TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseWhileItsHostIsDown) {
+  rig.world().RunFor(6min);
+  EXPECT_TRUE(Sound());
+}
+
+class TheOnlyClockStillFast : public TheOnlyClock {
+ protected:
+  void SetUp() override { PurgeByAFastClock(); }
+};
+
+TEST_F(TheOnlyClockStillFast, ClaimsNothingFalseAfterAQuietSpellAndAQuickRestart) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(6min);
+  rig.machine(0).Kill();
+  SetError(0s);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClockStillFast, NorAfterAnOrderlyRebootThatTakesNearlyAsLongAsTheError) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.world().RunFor(6min + 30s);
+  rig.world().Run(rig.host(0).NoteOrderlyStop());
+  rig.machine(0).LosePower();
+  SetError(0s);
+  rig.world().RunFor(4min + 58s);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_TRUE(Sound());
+}
+
+TEST_F(TheOnlyClockStillFast, NorDoesARestoreOfItsBackup) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  SetError(0s);
+  rig.world().RunFor(6min);
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
+  EXPECT_LE(rig.Show("back").PurgedThrough(), deleted_);
+}
+
+TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
+  DeleteASecret();
+  deleted_ = rig.world().WallTime();
+  // The time since boot is slewed with it.
+  rig.machine(0).runtime().SetDrift(-0.05);
+  for (Duration error = 5min; error > 5min - 10s; error -= 10ms) {
+    SetError(error);
+    rig.world().RunFor(200ms);
+  }
+  rig.machine(0).runtime().SetDrift(0);
+  SetError(0s);
+  rig.world().RunFor(6min);
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ + 300ms);
+}
+
+}  // namespace
+}  // namespace neap::admin
