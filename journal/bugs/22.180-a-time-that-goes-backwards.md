@@ -13,7 +13,7 @@ A reply that tells a time past the database's waits until that has come. A clock
 | option | why not |
 | --- | --- |
 | Leave the lag out | `TIME` could be slow by all of it, so an expiry that a client works out from it would come early |
-| Only hold the reply back | A script has stored the time by then, and the next one stores less |
+| Only hold the reply back | A script has stored the time by then, and the next one may store less |
 | Let no lag shrink faster than time passes | The doubt after any pause would then put off every time to live |
 
 **Cost.** One more virtual call in each transaction; not timed. `TIME` can wait for up to 0.1 s as a delay ends, or just after a handover between clocks that differ.

@@ -57,8 +57,8 @@ void CompareWithNeighbours(const replication::Context& context) {
     return leaps.read <= other.earliest + clock::kLeastStep;
   };
   if (std::ranges::any_of(heard.clocks(), agrees)) leaps.NoteAgreed();
-  if (heard.clocks().empty() && !neighbours.links().empty() &&
-      !neighbours.Awaited(context.commons.arbiter)) {
+  if (context.runtime.format() >= Format::kV5 && heard.clocks().empty() &&
+      !neighbours.links().empty() && !neighbours.Awaited(context.commons.arbiter)) {
     leaps.NoteUnheard();
   }
   context.links.ResumeLeaps(std::move(leaps));

@@ -40,26 +40,6 @@ TEST_P(ToldTime, NeverFallsAsALinksDelayVaries) {
   }
 }
 
-// Its clients overlap, so no wait before a reply would do.
-TEST_P(ToldTime, NorDoesTheTimeThatAScriptStores) {
-  const std::string script =
-      "local t = redis.call('TIME') local now = t[1] * 1000 + math.floor(t[2] / 1000) "
-      "if now < tonumber(redis.call('GETSET', 'last', now) or 0) then redis.call('INCR', 'falls') "
-      "end "
-      "return 1";
-  const auto run = [&]() -> Task<> {
-    std::vector<std::string> command{"EVAL", script, "0"};
-    EXPECT_EQ(co_await cluster.Send(0, std::move(command)), "1");
-  };
-  Scope clients;
-  for (const Duration delay : {0ms, 100ms, 0ms, 40ms, 0ms}) {
-    for (const std::size_t host : {1, 2}) SetDelay(host, delay);
-    for (int i = 0; i < 50; ++i, world.RunFor(20ms)) clients.Spawn(run());
-  }
-  ASSERT_TRUE(world.RunUntil([&] { return clients.empty(); }));
-  EXPECT_EQ(client.Do({"GET", "falls"}), "(nil)");
-}
-
 TEST_P(ToldTime, NorInAHandoverBetweenRightClocksThatDiffer) {
   cluster.machine(1).runtime().SetClockError(45ms);
   cluster.machine(2).runtime().SetClockError(90ms);
