@@ -300,6 +300,13 @@ TEST_F(MendingBeforeALeave, ForAMoveWhoseNewCopyIsDamagedAsItLands) {
   // The fetch makes the others look at their copies, and fetch sound ones.
   RunUntil([&] { return Has(3) && rig_.replica(0).store().holdings().missing_files() == 0; });
   RunUntil([&] { return rig_.replica(3).store().sound(); });
+  // One that was still on its way would replace the damage, and be the proof before host-3 is
+  // asked.
+  RunUntil([&] {
+    return rig_.replica(0).store().holdings().missing_files() +
+               rig_.replica(1).store().holdings().missing_files() ==
+           0;
+  });
   for (const std::size_t host : {0, 1, 3}) Spoil(host, 3000, 2000);
   ExpectAllKeptAndHost2Erased();
 }
