@@ -21,6 +21,7 @@ Waiving the steps while nothing has been written since the rewrite would make th
 
 **One that came while no host ran.** Each host now writes that file at its first start in a boot, so the next start measures any step since. It dates the step right after its last entry, so that no rewrite's figure falls.
 A host that was stopped for longer dates it too early. So of hosts that report the same steps, the latest dates count.
+A fleet's first host is briefly on one machine, and a write that was cut off then left its `.part` for good (seed 33200594). The next start removes that.
 
 **One of a lone replica that heard no other machine.** Such a step now counts for the times until another machine's clock agrees again (`Leap::until`). One that is agreed with at once, as after a pause, is forgotten. The first version stored that field before format 5, which seeds 33200044 and 33200217 showed.
 

@@ -19,13 +19,11 @@ struct Stored {
   std::uint64_t checksum = 0;  // Of `leaps`.
 };
 
-Task<Result<Stored>> Read(io::Disk& disk) {
-  std::vector<std::string> paths{kPath};
-  std::vector<Result<std::string>> read = co_await disk.ReadFiles(std::move(paths));
-  NEAP_CO_LET(std::string file, std::move(read.front()));
-  NEAP_CO_LET(Stored stored, Decode<Stored>(Bytes(std::move(file))));
-  if (Checksum(Encode(stored.leaps)) == stored.checksum) co_return stored;
-  co_return Fail(ErrorKind::kDamaged, "{} is damaged", kPath);
+Result<Stored> Parse(Result<std::string> read) {
+  NEAP_LET(std::string file, std::move(read));
+  NEAP_LET(Stored stored, Decode<Stored>(Bytes(std::move(file))));
+  if (Checksum(Encode(stored.leaps)) == stored.checksum) return stored;
+  return Fail(ErrorKind::kDamaged, "{} is damaged", kPath);
 }
 
 Task<Result<>> Write(const replication::Context& context, io::Disk& disk) {
@@ -67,7 +65,9 @@ void CompareWithNeighbours(const replication::Context& context) {
 }  // namespace
 
 Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
-  Result<Stored> stored = co_await Read(disk);
+  std::vector<std::string> paths{kPath};
+  const auto read = co_await disk.ReadFiles(std::move(paths));
+  Result<Stored> stored = Parse(read.front());
   if (stored && stored->boot == replicas.context().boot) {
     if (stored->leaps.steps.empty()) SkipToLastEntry(stored->leaps, replicas);
     replicas.context().links.ResumeLeaps(std::move(stored->leaps));
@@ -78,17 +78,26 @@ Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
 
 Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   replication::Links& links = context.links;
+  const std::string part = fmt::format("{}{}", kPath, files::kPartSuffix);
+  std::vector<std::string> paths{kPath, part};
+  const auto read = co_await disk.ReadFiles(std::move(paths));
   std::optional<std::string> stored;
-  if (const Result<Stored> found = co_await Read(disk); found && found->boot == context.boot) {
+  if (const Result<Stored> found = Parse(read.front()); found && found->boot == context.boot) {
     stored = Encode(found->leaps.steps);
   }
+  // A write that was cut off may never be repeated, if the cluster has gained a machine since.
+  bool may_have_part = read.back() || read.back().error().kind != ErrorKind::kNotFound;
   while (true) {
     if (!links.one_machine()) CompareWithNeighbours(context);
     const std::vector<clock::Leap>& steps = links.NoteLeaps().steps;
     // With no steps, the file is what shows one that comes while the host is stopped.
     const bool counts = links.one_machine() || stored || (!steps.empty() && steps.front().until);
     if (std::string encoded = Encode(steps); counts && encoded != stored) {
-      if (const Result<> written = co_await Write(context, disk)) stored = std::move(encoded);
+      const Result<> written = co_await Write(context, disk);
+      if (written) stored = std::move(encoded);
+      may_have_part = !written;
+    } else if (may_have_part) {
+      may_have_part = !co_await files::RemoveIfThere(disk, part);
     }
     co_await io::WaitAtMost(context.runtime, kLookEvery, links.leaps_changed());
   }

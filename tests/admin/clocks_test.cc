@@ -268,6 +268,18 @@ TEST_F(OneWrongClock, NorIfNoOtherMachineIsHeardUntilThen) {
   EXPECT_GE(rig.Show("acme").PurgedThrough(), asked);
 }
 
+TEST_F(OneWrongClock, LeavesNoHalfWrittenListOfItsSteps) {
+  const std::string part = "neap-clock-leaps.part";
+  sim::Disk& disk = rig.machine(0).disk();
+  rig.machine(0).Kill();
+  sim::Disk::Image image = disk.TakeImage();
+  image.files[part] = "cut off";
+  disk.Restore(image);
+  rig.Start(0);
+  rig.world().RunFor(10s);
+  EXPECT_FALSE(disk.TakeImage().files.contains(part));
+}
+
 TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknown) {
   RestartInTheSameBoot(0);
   ASSERT_TRUE(rig.Settle());
