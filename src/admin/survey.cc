@@ -310,10 +310,10 @@ Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name, Dr
   NEAP_CO_TRY(CheckAnyAnswer(survey));
   const DatabaseView* const found = FindIn(survey, name);
   if (found != nullptr && (!found->record.dropped || dropped == Dropped::kWillDo)) co_return *found;
-  if (!survey.catalog)
-    co_return Fail(ErrorKind::kUnavailable, "no host has '{}', and {}", name,
-                   survey.catalog.error().message);
-  co_return NoSuchDatabase(survey, name);
+  if (survey.catalog) co_return NoSuchDatabase(survey, name);
+  const std::string blindness = Blindness(survey);
+  co_return Fail(ErrorKind::kUnavailable, "no host that answers has '{}', and {}{}", name,
+                 survey.catalog.error().message, blindness.empty() ? "" : "; " + blindness);
 }
 
 Result<> CheckAnyAnswer(const Survey& survey) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "admin/only_copies.h"
 #include "admin/upgrade.h"
 #include "base/units.h"
 #include "clock/reading.h"
@@ -47,7 +48,14 @@ void CheckReach(const Survey& survey, const Health& health, Findings& findings) 
     silent.Add(worker.node.name, 0, Severity::kWarning,
                fmt::format("{} does not answer.", worker.node.name));
   }
-  silent.Report(findings, "down", "Start it or, if it is gone for good, run `neap host remove`.");
+  const auto needy = std::ranges::find_if(survey.databases, admin::NeedsHostsThatAreAway);
+  silent.Report(
+      findings, "down",
+      needy == survey.databases.end()
+          ? "Start it or, if it is gone for good, run `neap host remove`."
+          : fmt::format(
+                "Start it. Keep the disks of silent hosts: they may have the only copies of {}.",
+                needy->record.name));
 }
 
 void CheckNetwork(const Survey& survey, Findings& findings) {

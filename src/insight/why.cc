@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/only_copies.h"
 #include "base/units.h"
 #include "insight/doctor.h"
 #include "insight/shortages.h"
@@ -20,18 +21,23 @@ std::string BringBack(const DatabaseView& view) {
 
 constexpr const char* kNoWorkers = "No worker is up. Start them.";
 
+std::string ServiceRemedy(const DatabaseView& view) {
+  const catalog::Database& record = view.record;
+  const bool can_fail_over = view.LiveCopies() >= std::min<std::size_t>(2, record.wanted.size());
+  if (!can_fail_over && !view.away.empty()) return BringBack(view) + ".";
+  if (record.origin == catalog::Origin{} && record.config.in_sync.empty())
+    return "If its `neap db restore` was cut off, run that again.";
+  return "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`.";
+}
+
 void ExplainService(const DatabaseView& view, Findings& findings) {
   const catalog::Database& record = view.record;
   if (record.dropped) {
     findings.push_back({Severity::kNote, "dropped", "It was dropped, and is not yet erased."});
   } else if (!view.serving()) {
-    const bool can_fail_over = view.LiveCopies() >= std::min<std::size_t>(2, record.wanted.size());
-    findings.push_back(
-        {Severity::kProblem, "unavailable",
-         fmt::format("It is not serving: {}.", view.WhyNotServing()),
-         can_fail_over || view.away.empty()
-             ? "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`."
-             : BringBack(view) + "."});
+    findings.push_back({Severity::kProblem, "unavailable",
+                        fmt::format("It is not serving: {}.", view.WhyNotServing()),
+                        ServiceRemedy(view)});
   } else if (view.LiveCopies() < record.wanted.size()) {
     findings.push_back(
         {Severity::kWarning, "degraded",
@@ -98,6 +104,8 @@ std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
   if (due && pool.paused) return "Run `neap pool resume`.";
   if (due && pool.up == 0) return kNoWorkers;
   // Before blaming a pool that runs: some slice is often due, and no rewrite reaches such a host.
+  if (admin::NeedsHostsThatAreAway(view))
+    return BringBack(view) + ". Keep the disks: they may have the only copies.";
   if (!view.away.empty()) return BringBack(view) + ", or run `neap host remove` and wipe the disk.";
   if (const std::optional<Hindrance> hindrance = HindranceTo(view, pool)) return hindrance->cure;
   return view.serving() ? "Old files go within moments. If this lasts, run `neap doctor`."

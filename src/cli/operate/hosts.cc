@@ -1,4 +1,5 @@
 // cli/operate/hosts.cc: `neap host`.
+#include "admin/only_copies.h"
 #include "admin/placing.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
@@ -148,8 +149,12 @@ Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options
   } else if (options.wiped) {
     action += ", on your word that its disk has been wiped or destroyed";
   } else if (cluster.FindHost(name)) {
-    action +=
-        " while it is down. Purges will not wait for it, so you must wipe or destroy its disk";
+    const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+    const admin::DatabaseView* needy = admin::OneThatNeeds(survey, name);
+    action += " while it is down. ";
+    action += needy == nullptr ? "Purges will not wait for it, so you must wipe or destroy its disk"
+                               : fmt::format("Keep its disk: it may have the only copy of '{}'",
+                                             needy->record.name);
   }
   if (cluster.FindHost(name)) {
     NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, {name}));
