@@ -33,6 +33,31 @@ Task<Result<>> CheckMayGetItsData(Cluster& cluster, const DatabaseView& view) {
                  record.name, view.WhyNotServing());
 }
 
+// Why the host is not to lead or be waited for at present. Empty if it is.
+std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
+  const auto replica = view.replicas.find(host);
+  if (replica == view.replicas.end()) return "";
+  const replication::Condition& condition = replica->second.condition;
+  if (condition.failing) return "has a disk that keeps failing";
+  if (condition.slow) return "has stepped aside for being slow";
+  if (condition.stranded) return "can't reach the pool";
+  return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
+}
+
+// A host may stay reluctant for good. So one that the database serves without counts as away,
+// unless it passes for a copy and lacks files.
+void ExcuseTheReluctant(DatabaseView& view) {
+  if (!view.serving()) return;
+  const catalog::Config& config = view.record.config;
+  for (const NodeName& host : view.record.wanted) {
+    if (host == config.primary || Reluctance(view, host).empty()) continue;
+    if (view.replicas.at(host).missing_files > 0 && std::ranges::count(config.in_sync, host) > 0)
+      continue;
+    view.replicas.erase(host);
+    view.away.push_back(host);
+  }
+}
+
 Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                                     const std::optional<NodeName>& primary) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -43,6 +68,7 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
     co_return Fail(ErrorKind::kInvalid, "'{}' has since been sent to {}", record.name,
                    record.wanted.front());
   }
+  if (!primary) ExcuseTheReluctant(view);
   if (const std::string outstanding = Outstanding(view); !outstanding.empty()) {
     co_return NotYet("{}: {}", record.name, outstanding);
   }
@@ -65,17 +91,6 @@ Task<Result<>> CheckHeard(Cluster& cluster, const Database& changed, Database& l
   co_return NotYet("the change to '{}' is stored, but is not in force: its primary, {}, {}",
                    changed.name, primary,
                    away ? "does not answer" : "has yet to hear of it from etcd");
-}
-
-// Why the host is not to lead or be waited for at present. Empty if it is.
-std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
-  const auto replica = view.replicas.find(host);
-  if (replica == view.replicas.end()) return "";
-  const replication::Condition& condition = replica->second.condition;
-  if (condition.failing) return "has a disk that keeps failing";
-  if (condition.slow) return "has stepped aside for being slow";
-  if (condition.stranded) return "can't reach the pool";
-  return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
 }
 
 }  // namespace
