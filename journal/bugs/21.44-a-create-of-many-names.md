@@ -17,6 +17,9 @@ These ways of knowing were weighed, and neither was built:
 | A mark in each record, as copies have | A new format, and a second write for each database |
 | One note for the whole command | To be cleared after the printing, and by any change to one of the passwords |
 
+A note can't tell a command that was killed from one that is slow. So a repeat must take it over by a swap, and a run may print only after it has removed its own note. A run that has lost the note must also be kept from setting
+passwords, and one that can't reach etcd at its end would have to withhold the passwords that it prints today.
+
 **Why it was missed.** No test gave these commands several names together with a fault.
 
 **Tests.** `test_a_name_that_is_set_aside_creates_none_of_the_others` and `CrossingTest.IfNotExistsSkipsANameThatIsTakenMeanwhile`. `test_a_create_that_is_killed_can_be_run_again` is expected to fail.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "admin/admitter.h"
 #include "admin/backup_folder.h"
 #include "admin/backup_loss.h"
 #include "admin/backup_owner.h"
@@ -47,6 +46,11 @@ Task<Result<BackupLoss>> WorstLoss(Cluster& cluster, BackupFolder& folder,
   co_return losses.empty() ? BackupLoss{} : std::ranges::max(losses, {}, &BackupLoss::share);
 }
 
+Result<> GetConsent(const AskOperator& ask, const std::string& action) {
+  if (!ask) return Fail(ErrorKind::kInvalid, "this would {}", action);
+  return ask(action);
+}
+
 // The folder may have the only copy of what a mistake has deleted since. So may one that is
 // damaged.
 Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const BackupIndex& earlier,
@@ -66,8 +70,7 @@ Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const Ba
                  "destroy the folder's backup of {}, which can't be compared with the new "
                  "one: {}",
                  FormatTime(earlier.image.TimeOfDay()), loss.error().message);
-  if (!ask) co_return Fail(ErrorKind::kInvalid, "this would {}", action);
-  co_return ask(action);
+  co_return GetConsent(ask, action);
 }
 
 class Download {
@@ -307,8 +310,14 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   if (!earlier) NEAP_CO_TRY(co_await backup.CheckVacant());
   if (earlier) {
     NEAP_CO_LET(const auto owner, co_await backup.ReadOwner());
-    NEAP_CO_LET(const bool owns, co_await Owns(cluster, record, *earlier, owner));
-    if (!owns) {
+    NEAP_CO_LET(const Ownership owns, co_await Owns(cluster, record, *earlier, owner));
+    if (owns == Ownership::kIfOriginalWasDropped) {
+      NEAP_CO_TRY(GetConsent(
+          ask, fmt::format(
+                   "replace the backup that '{}' was restored from. The catalog has been rebuilt, "
+                   "and can't tell whether the original was dropped or is in another cluster",
+                   name)));
+    } else if (owns == Ownership::kNo) {
       co_return Fail(
           ErrorKind::kInvalid,
           "that folder holds the backup of {} database, named '{}', as of {}. Give each its own",
@@ -377,8 +386,12 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   if (!copy.existed) NEAP_CO_TRY(co_await PassOnAnswers(cluster, draft, copy.record));
   if (copy.existed && password) {
     catalog::PasswordChecker checker(cluster.runtime());
-    if (!co_await checker.Accepts(copy.record.passwords, *password))
-      co_return Taken(copy.record.name);
+    if (!co_await checker.Accepts(copy.record.passwords, *password)) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "there is already a database named '{}': a whole copy of this backup, with "
+                     "another password. For a fresh one, drop it first",
+                     copy.record.name);
+    }
   }
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id, asked); }));
   const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };

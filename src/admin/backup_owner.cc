@@ -43,21 +43,25 @@ Task<Result<std::optional<DbId>>> FindOwner(Cluster& cluster, BackupFolder& fold
 
 DbId MakeHeirId(const BackupIndex& index, Random& random) { return HeirId(index, random.Next()); }
 
-Task<Result<bool>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
-                        std::optional<DbId> owner) {
-  if (owner == record.id) co_return true;
-  if (index.name != record.name) co_return false;
-  if (record.id == HeirId(index, static_cast<std::uint64_t>(record.id))) co_return true;
+Task<Result<Ownership>> Owns(Cluster& cluster, const Database& record, const BackupIndex& index,
+                             std::optional<DbId> owner) {
+  using enum Ownership;
+  if (owner == record.id) co_return kYes;
+  if (index.name != record.name) co_return kNo;
+  if (record.id == HeirId(index, static_cast<std::uint64_t>(record.id))) co_return kYes;
   NEAP_CO_LET(const auto source,
               co_await cluster.Persevere([&] { return cluster.catalog().SourceOf(record.id); }));
   if (!owner) {
-    co_return SharesNameAndPassword(index, record) &&
-        (!source || record.created < index.image.TimeOfDay());
+    const bool later_copy = source && record.created >= index.image.TimeOfDay();
+    co_return !later_copy && SharesNameAndPassword(index, record) ? kYes : kNo;
   }
   // Versions up to 0.4 gave an heir an id like any other.
-  if (source != Fingerprint(index)) co_return false;
+  if (source != Fingerprint(index)) co_return kNo;
   NEAP_CO_LET(const auto former, co_await RecordOf(cluster, owner));
-  co_return former && former->dropped;
+  if (former) co_return former->dropped ? kYes : kNo;
+  NEAP_CO_LET(const bool rebuilt,
+              co_await cluster.Persevere([&] { return cluster.catalog().WasRebuilt(); }));
+  co_return rebuilt ? kIfOriginalWasDropped : kNo;
 }
 
 }  // namespace neap::admin

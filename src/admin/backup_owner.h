@@ -21,8 +21,11 @@ Task<Result<std::optional<DbId>>> FindOwner(Cluster& cluster, BackupFolder& fold
 // shows that, since a rebuilt catalog may remember neither the restore nor the drop.
 [[nodiscard]] DbId MakeHeirId(const BackupIndex& index, Random& random);
 
+// A rebuilt catalog can't tell a database that was dropped from one of another cluster.
+enum class Ownership : std::uint8_t { kNo, kYes, kIfOriginalWasDropped };
+
 // Whether `record` may replace the backup. `owner` is the one that the folder names.
-Task<Result<bool>> Owns(Cluster& cluster, const catalog::Database& record, const BackupIndex& index,
-                        std::optional<DbId> owner);
+Task<Result<Ownership>> Owns(Cluster& cluster, const catalog::Database& record,
+                             const BackupIndex& index, std::optional<DbId> owner);
 
 }  // namespace neap::admin

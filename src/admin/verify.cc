@@ -74,6 +74,9 @@ Task<Verification> VerifyReplicas(Cluster& cluster, DbId id, std::vector<NodeNam
 // One that joins during the reading is read next.
 Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
   NEAP_CO_LET(catalog::Database record, co_await cluster.Find(std::move(name)));
+  if (record.origin && record.config.in_sync.empty())
+    co_return Fail(ErrorKind::kUnavailable, "'{}' is a copy that has yet to get its data",
+                   record.name);
   for (Readings readings;;) {
     std::erase_if(readings, [&](const auto& reading) { return IsSurplus(record, reading.first); });
     std::vector<NodeName> unread = Members(record);
