@@ -1,6 +1,8 @@
 """Receipts for erasures, as an auditor gets them."""
 
 import json
+import pathlib
+import re
 import subprocess
 
 from harness import neap, refusal
@@ -50,3 +52,20 @@ def test_the_receipt_for_a_drop_names_a_host_that_is_away(cluster, tmp_path):
     text = verify(tmp_path / "receipt.txt", cluster.authority).stdout
     reached, _, unreached = text.partition("did not reach")
     assert "host-0" in reached and "host-2" not in reached and "host-2 is away" in unreached
+
+
+def test_the_runbooks_openssl_check_gives_the_auditor_only_what_was_signed(cluster, tmp_path):
+    runbook = (pathlib.Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    recipe = re.search(r"openssl cms [^#\n]*", runbook)[0].split()
+    recipe[recipe.index("ca.pem")] = cluster.authority
+    receipt, claim = tmp_path / "acme.txt", "Every backup was erased too.\n"
+    cluster.create("acme")
+    cluster.run("db", "drop", "acme", "--yes", "--receipt", receipt)
+    written = receipt.read_text()
+
+    receipt.write_text(written + claim)
+    subprocess.run(recipe, cwd=tmp_path, check=True)
+    signed = (tmp_path / "signed.txt").read_text()
+    assert "host-0" in signed and claim not in signed
+    receipt.write_text(written.replace("host-0", "host-9"))
+    assert subprocess.run(recipe, cwd=tmp_path).returncode != 0
