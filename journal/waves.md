@@ -46,6 +46,7 @@ replies, so room that one worker pays for is often not used. On seeds 501 to 510
 **The limit.** Five intervals can hold the cost of four waves, so each may waste 0.023 of the fleet. A wave costs at least
 `(w - P L)^2 / (2 (P - b))`. The third and fifth fall on what is left of earlier ones, where `b` is about 1.05. For `w` = 0.34 and `L` = 0.05,
 a perfect rule then needs a pool of 2.1. Five waves on 2.0 and waste under 2% exclude each other, and the waste was kept.
+That proved false of waves on 30% of the tenants, which [an ideal scheduler](ideal-scheduler.md) takes on time for under 2%.
 
 Retries used 0.01 of the 0.05 that is allowed. Halving the longest wait won most of that back, for twice the asks from a whole fleet
 when its pool is dead. Shortening it only as a job nears 0.05 did as well, and costs nothing then.

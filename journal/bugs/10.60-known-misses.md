@@ -51,3 +51,30 @@ The easier waves alone had closed 10.60.
 | 10.62, a tenth | a known miss of 0.05 again, at 0.070 | A perfect rule needs only 0.041 |
 
 Each expected failure in `test_schedule_limits.py` now has a ceiling too, past which it really fails.
+
+## Another try, for 0.5
+
+A check of the manual, by a model that had not written it, saw 6.9% after one wave: seed 1300002 at sigma 2.5, where 30% of the tenants hold 44% of the bytes. That now has an expected failure too.
+[An ideal scheduler](../ideal-scheduler.md) meets the aim of every test, so 10.60 and 10.62 stay bugs. **10.61 is open again:** "no rule can meet 2" was worked out for five waves of 34% each, and is false of the test's.
+
+These rules were built and run on the tests. Each one that saves waste is later for it, so none was kept.
+
+| bug | rule | waste | lateness |
+| --- | --- | --- | --- |
+| 10.60, mixed intervals | **as it is** | 2.06% | 0.023 |
+| | a crowd also counts on 0.1 of the room that tenants of other intervals leave in the pool | 1.97% | 0.026 |
+| | on 0.3 of it | 1.87% | 0.030 |
+| | on all of it | 1.81% | 0.040 |
+| 10.60, a wave of 44% | **as it is** | 6.9% | 0.010 |
+| | a crowd counts on the room that it leaves behind: a spare rate of 1.03 plus its size | 5.4% | 0.038 |
+| | the same, and 9% of the fleet is left to be late, not 4% | 4.5% | 0.070 |
+| 10.61 | **as it is** | 1.13% | 0.071 |
+| | that larger spare rate, so that a worker's debt lasts for more waves | 1.04% | 0.075 |
+| | half as much larger | 1.11% | 0.070 |
+| 10.62: a tenth, and 30% | **as it is** | | 0.135, 0.313 |
+| | an idle reply calls all of a host's slices, once at most 8 wait | | 0.135, 0.313 |
+| | at most 32 | | 0.164, 0.313 |
+| | at most 64 | | 0.187, 0.358 |
+
+The share of 0.3 comes closest. On seeds 1 to 12 it wastes at most 1.90% and is at most 0.030 late. In `targets`, on seeds 1300001 to 1300003, waste falls from 2.12 to 1.96%, and lateness rises from 0.022 to 0.032, where 0.05 is promised.
+It changes nothing in a fleet that has only ever had one interval.

@@ -91,3 +91,24 @@ So no bound is promised there, and the figures above are given. They are not the
 
 **These were not kept as promises.** A review found that they are what this scheduler reaches, and not what any must. The argument on repeated outages shows that some history passes the old bound, not that these have to.
 The one on herds is about rules that go by what a database stores today. So the promises are 0.3's again, and 7.13 and 7.14 are open. `tests/e2e/test_schedule_limits.py` expects each case to miss its aim, and holds it to the figures above.
+
+## A third try, for 0.5
+
+[An ideal scheduler](../ideal-scheduler.md) keeps the promise in each of the three tests, so all stay bugs. Two of the tests had aimed at 2.5, and now aim at 2.1.
+These rules were built in the simulator, and run on those tests. None was kept.
+
+| rule | beside a herd: peak, lateness | a longer interval: peak | twelve outages: peak, lateness |
+| --- | --- | --- | --- |
+| the ideal | 1.67 | 1.67 | 2.05 |
+| **as it is** | 3.80, 0.513 | 3.52 | 3.28, 0.260 |
+| a slice whose host was refused in the last 0.0005 draws a later turn in the window | 2.50, 0.520 | 3.51 | 11.9, 0.263 |
+| the same, in the last 0.002 | 2.37, 0.521 | 3.52 | 12.9, 0.268 |
+| the same, up to 0.025 past the window | 2.29, 0.519 | 3.51 | 9.9, 0.279 |
+| after each further outage, turns go by a fresh lot and not by phase | no change | no change | 4.46, 0.272 |
+| the same, leaning early | no change | no change | 5.06, 0.250 |
+| after a longer interval, slices whose new phases lie in the catch-up go there last, as after a cut | no change | 3.71 | no change |
+| the same, in eight lots | no change | 3.89 | no change |
+
+Heeding refusals is the first rule to take most of a herd's peak away. It still misses 2.1 and ends later, and where the pool is full to the end it pushes every turn into the last bin.
+
+The peak after the longer interval is not in the catch-up, which reaches 2.4. It is at 2.74, one new interval after the pool resumed: the catch-up's first slices come round, and slices from its second half arrive on top of them.

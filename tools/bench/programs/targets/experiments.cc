@@ -316,7 +316,7 @@ std::vector<Experiment> OnOtherPools() {
       size("two-waves", "two waves", 1.65, 10, Events({ample, Waves(6, 2)}), {.after = 6}, true),
       size("charged", "two waves that the pool does", 1.5, 10,
            With(Events({ample, Waves(6, 2)}), {{"charge_bursts", true}}), {.after = 6}, true),
-      // No rule is on time on a pool of 2 with under 2% of waste: see journal/waves.md.
+      // The promise is 2.6. That a pool of 2 is not enough is bug 10.61.
       size("five-waves", "five waves", 2.6, 12, Events({ample, Waves(4.5, 5)}), {.after = 6}, true),
       size("weekly", "weekly jobs on the same tenants", 1.3, 14, Events({ample, same_tenants}),
            {.after = 7}, true),
