@@ -48,7 +48,7 @@ Setting files aside only at format 4 would have left bug 1.1 open until `upgrade
 
 ## What remains
 
-- Bytes that can't be divided hold up every purge in the folder until the waiting replica is dealt with. A torn last batch is enough, and so is a segment of format 1.
+- Bytes that can't be divided hold up every purge in the folder until the waiting replica is dealt with. A torn last batch is enough, and so is a segment of format 1. That is [23.160](23.160-a-log-that-cannot-be-divided.md).
 - Without hard links, a start on a damaged log needs room for a copy of it.
 
 **Tests.** `tests/admin/set_aside_log_test.cc`, `tests/log/set_aside_test.cc`, and `test_the_last_release_refuses_a_folder_whose_log_is_set_aside`. The simulation missed these because each of its damaged replicas soon has a peer to catch up from, and its disks all have hard links.

@@ -1,5 +1,6 @@
 // What a log that was set aside may cost: its neighbours' purges, a full disk, or a start.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/survivor.h"
 #include "log/set_aside.h"
@@ -149,6 +150,20 @@ TEST_F(SetAsideLog, WhatCannotBeDividedStaysAndTheNeighboursPurgeSaysSo) {
 
   for (const char* folder : {"log-set-aside", "checkpoints-set-aside"}) disk.RemoveAll(folder);
   rig.Must(PurgeDatabase(rig.admin(), "neighbour", true));
+}
+
+// Every record is whole, and says whose it is.
+TEST_F(SetAsideLog, ANeighbourShouldBePurgedOnTimeThoughASegmentsHeaderIsDamaged) {
+  AddNeighbour(kInterval);
+  machine.LosePower();
+  disk.FlipBit(disk.Search("private-").at(0), 1);
+  rig.Start(0);
+  world.RunFor(3s);
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("neighbour"), "host-0"));
+  rig.Fill(0, 20, "later");
+  world.RunFor(kInterval + (kInterval / 20) + 5s);
+  const bool purged = rig.Search("private-").empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(purged) << "bug 23.160", "bug 23.160");
 }
 
 TEST_F(SetAsideLog, WithNoSuchNeighbourItIsKeptForGood) {
