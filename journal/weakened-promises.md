@@ -6,14 +6,14 @@ The ids are those of [the audit's list](../tools/check/promises/PROMISES.md). Ea
 | no. | id | the exception | verdict | why |
 | --- | --- | --- | --- | --- |
 | 1 | S6 | With one replica, every request needs etcd | must stay | [A cut-off original can't tell a clone from an outage of etcd](bugs/1.15-two-starts.md#giving-up-service-without-etcd), nor a clone itself from a reboot. Otherwise both answer, or every reboot needs an operator |
-| 2 | B4, P1 | Intervals under 20 minutes are excused on slow disks or links, or across a change of primary | **open: 11.12** | Some limit must stay: a purge takes several syncs in a row, and an interval can be shorter than one. But nothing shows that it takes as many as [it does](bugs/11.12-late-beside-a-slow-host.md). `AHostThatStaysSlow.ShouldAtAnIntervalOfSecondsToo` |
-| 3 | B4 | The pool is the one that `status` advises, and its workers are fast enough | must stay; **open: 8.52** | The advised 1.2 and 1.8 times the load ask for less than the 2 that they replaced. [A worker that needs most of an interval for one slice](bugs/7.12-advised-pool.md#closing-it) can't be on time with one that is due. Lateness when workers slow down is [8.52](bugs/8.52-long-jobs.md) |
+| 2 | B4, P1 | Intervals under 20 minutes are excused on slow disks or links, or across a change of primary | must stay; **open: 11.12, 23.130, 23.131** | [A purge takes several syncs in a row](bugs/23.130-slowness-at-twenty-minutes.md#the-exception-in-the-promises-must-stay), and on a slow disk an interval of seconds has no room for them. That shows a limit, but not that it is 20 minutes. Worse faults are late there too. `AHostThatStaysSlow.*`, `LastingSlowness.*` |
+| 3 | B4 | The pool is the one that `status` advises, and its workers are fast enough | must stay; **open: 8.52** | The advised 1.2 and 1.8 times the load ask for less than the 2 that they replaced. [A worker that needs most of an interval for one slice](bugs/7.12-advised-pool.md#closing-it) can't be on time with one that is due. Lateness when workers suddenly become very slow is [8.52](bugs/8.52-long-jobs.md) |
 | 4 | B4 | A file whose keys have all expired goes with no rewrite | stays, and weakens nothing | [The file is gone by the deadline](bugs/7.12-advised-pool.md#slices-that-need-no-rewrite), and a rewrite would have had no output |
 | 5 | B4, B14 | Repeated waves may be 0.1 N late on a pool of 2, and have no bound if one holds over a third of the data | **open: 10.61** | The argument was false of the promised workload: [an ideal scheduler](ideal-scheduler.md) is on time for 1.5% of waste. `test_and_on_a_pool_of_twice_the_load`. Some limit on a wave's size must stay, by the bound of no. 16: waves of 45% every 1.5 N waste over 2% |
 | 6 | B4, B7, B10 | Open bugs break lateness, peak and waste | **open: 7.13, 7.14, 10.60, 8.52** | [The ideal](ideal-scheduler.md) keeps the peak and the waste in each test of `test_schedule_limits.py`. New rules for [peaks](bugs/7.13-weakened-promises.md#a-third-try-for-05) and [waste](bugs/10.60-known-misses.md#another-try-for-05) failed |
 | 7 | C5 | With one clock, `purged_through` is unknown after a reboot | must stay | [A fast clock and a long stop leave the same disk as a right clock and a short one](one-clock.md#claims). To keep the figure would break P3 |
 | 8 | P1 | A damaged log that is set aside keeps deleted data, its neighbours' too | **open: 23.160** | What can be divided has been purged on time since 12.40, as `SetAsideLog.ANeighbourThatServesIsPurgedOnTime` shows. The waiting database's own bytes must stay, as its only copy. [Its neighbours' need not](bugs/23.160-a-log-that-cannot-be-divided.md) |
-| 9 | P1, P3 | Originals of copied folders, and unread folders, are only named, and `purged_through` ignores them | **won back** for P3 and originals; the rest must stay | [12.8](bugs/12.8-the-original-of-a-copied-folder.md) is fixed: `AnUnreadFolder.CountsIfItsHostHasMovedToACopyUntilItIsGivenUp`. [A disk that went back and died looks like one that only died](unread-folders.md), which is still listed as 4.1 and 9.20. For P1, see no. 12 |
+| 9 | P1, P3 | Originals of copied folders, and unread folders, are only named, and `purged_through` ignores them | **won back** for P3 and a copied folder's original; the rest must stay | [12.8](bugs/12.8-the-original-of-a-copied-folder.md) is fixed: `AnUnreadFolder.CountsIfItsHostHasMovedToACopyUntilItIsGivenUp`. A whole machine's clone looks like its reboot, and is still excused. [A disk that went back and died looks like one that only died](unread-folders.md), which is still listed as 4.1 and 9.20. For P1, see no. 12 |
 | 10 | P3 | With etcd down and a host away, a figure that was shown may fall back | must stay | [The host may have started on an old disk meanwhile](bugs/4.10-claims-taken-back.md), unseen by its peers. Both figures are true. It is still listed as 4.10 |
 | 11 | P10 | The original of a folder that was copied under 0.3 is neither purged nor named | must stay | [See below](#folders-that-no-host-can-reach) |
 | 12 | P1 | A folder that its host no longer finds is only named | must stay | [See below](#folders-that-no-host-can-reach) |
@@ -24,7 +24,7 @@ The ids are those of [the audit's list](../tools/check/promises/PROMISES.md). Ea
 | 17 | B10 | Through repeated outages, the peak may be one fleet over the time left open | must stay; **open: 7.13** | [The whole fleet must fit in that time](bugs/7.13-weakened-promises.md#what-no-scheduler-can-keep), or be late. That Neap passes even this bound is the bug |
 | 18 | S9 | The 20 s hold only up to 24,000 databases | must stay; **open: 8.20** | [Each database's first write takes some CPU](bugs/8.20-one-change-for-each-database.md), so the promise must name a number. That does not show that it must be this one. `ManyDatabasesTest.SoShouldOneOf240000` |
 | 19 | S9 | The replicas that survive must have been in sync | must stay | [One that was out of sync can't tell whether its peer's disk went back](bugs/9.14-two-hosts-of-three.md). It is still listed as 9.14 |
-| 20 | W23 | With one replica, a later start waits instead of taking over | must stay | [The copy may lack writes that only the original has](bugs/1.15-two-starts.md). Taking over lost them, which was [23.110](bugs/23.110-an-old-clone-of-an-only-replica.md) |
+| 20 | W23 | With one replica, a later start waits instead of taking over | must stay | [The copy may lack writes that only the original has](bugs/1.15-two-starts.md). Taking over lost them, which is [23.110](bugs/23.110-an-old-clone-of-an-only-replica.md), still open for the last 0.2 s |
 | 21 | P3 | A disk that went back is excused until its host answers `/ready` | must stay | [A start that reaches nobody changes nothing that others see](bugs/4.1-old-disks.md#when-a-host-has-started) |
 | 22 | C5 | A restore's `purged_through` may be unknown | must stay | [A backup by one right clock is byte for byte one that a fast clock could have made](bugs/10.89-a-restore-and-a-fast-clock.md) |
 
