@@ -3,7 +3,7 @@
     python3 -m tools.check.promises            one trial with a random seed, of about ten minutes
     ... --seed 7 --neap PATH    a seed fixes the faults and the requests, but not their timing
     ... --only roll_back        aims at some faults, drills or chores, by their functions' names
-    ... --judge RECORD          judges a saved record again
+    ... --judge RECORD...       judges saved records again, all together
     ... --self-test RECORD      forges a saved record in many ways, and shows that each is noticed
 
 It exits with 1 if a promise is broken, and with 2 if the trial itself went wrong. The record and
@@ -22,7 +22,7 @@ import tempfile
 
 from . import judge, tamper, trial
 
-TOOLS = ("gcc", "etcd", "nft", "ip", "nsenter", "unshare", "setpriv")
+TOOLS = ("gcc", "etcd", "nft", "ip", "nsenter", "unshare", "setpriv", "openssl")
 
 
 def parse() -> argparse.Namespace:
@@ -47,7 +47,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--crowded", action="store_true",
                         help="give the tenant with hundreds of slices the short interval too")
     parser.add_argument("--only", nargs="+", default=[], metavar="NAME")
-    parser.add_argument("--judge", metavar="RECORD")
+    parser.add_argument("--judge", nargs="+", metavar="RECORD")
     parser.add_argument("--self-test", metavar="RECORD")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     return parser.parse_args()
@@ -86,7 +86,7 @@ def main() -> None:
         os._exit(0)
     if options.self_test:
         sys.exit(tamper.main(options.self_test))
-    sys.exit(judge.main(options.judge or run_in_namespaces(options)))
+    sys.exit(judge.main(options.judge or [run_in_namespaces(options)]))
 
 
 if __name__ == "__main__":

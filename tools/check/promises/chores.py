@@ -232,4 +232,5 @@ class Operator:
             code == 1 and "dense.damaged" not in listed,
             f"a restore with a bit flipped in {path.name} exits {code}: {complaint}",
         )
+        self.pen.observe("the damaged file named", name=path.name, complaint=complaint)
         shutil.rmtree(folder)

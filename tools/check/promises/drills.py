@@ -4,13 +4,14 @@ import concurrent.futures
 import contextlib
 import random
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 from . import sweeper, tenants, wire
 from .chores import Operator
-from .faults import Fault
+from .faults import Deck, Fault
 from .fleet import FAIL, LAG, READ, STALL, SYNC, TWO_DISKS, WRITE, Fleet, until
 from .record import Pen
 from .wire import ETCD, HOSTS, NODES, WORKERS, Command
@@ -19,6 +20,9 @@ if TYPE_CHECKING:
     from .trial import Trial
 
 DATABASES = list(tenants.TENANTS)
+INSPECTING = [["status"], ["db", "list"], ["db", "show", "hot"], ["host", "list"], ["pool", "show"],
+              ["purges"]]
+PROBES = [["SET", "probe", "x"], ["HSET", "probe:hash", "f", "x"]]
 
 
 def side_by_side(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
@@ -41,16 +45,9 @@ def try_write(
     return min(side_by_side(through, hosts), key=lambda reply: bool(wire.error(reply)))
 
 
-class Drills:
+class Drills(Deck):
     def __init__(self, trial: "Trial") -> None:
         self.trial, self.fleet, self.pen, self.levers = trial, trial.fleet, trial.pen, trial.levers
-
-    def deck(self) -> list[Callable[..., Any]]:
-        return [
-            getattr(self, name)
-            for name in vars(type(self))
-            if not name.startswith("_") and name != "deck"
-        ]
 
     def _primary(self, chance: random.Random) -> str:
         return str(self.trial.shown[chance.choice(DATABASES)]["primary"])
@@ -62,7 +59,7 @@ class Drills:
         began = 0.0
 
         def wait_for_write(roamer: wire.Roamer) -> Any:
-            return roamer.insist([["SET", "probe", "x"]], 20) and time.time() - began
+            return roamer.insist(PROBES, 20) and time.time() - began
 
         others = [one for one in HOSTS if one != host]
         roamers = [
@@ -71,6 +68,7 @@ class Drills:
             if host in self.trial.shown[db]["in_sync"]
         ]
         side_by_side(wire.Roamer.connected, roamers)
+        striking = time.time()
         with fault:
             began = time.time()
             waits = side_by_side(wait_for_write, roamers)
@@ -79,6 +77,7 @@ class Drills:
                 promise=promise,
                 host=host,
                 t0=began,
+                unsure_s=began - striking,
                 seconds={one.db: wait for one, wait in zip(roamers, waits)},
             )
         side_by_side(wire.Roamer.leave, roamers)
@@ -90,6 +89,27 @@ class Drills:
         yield
         time.sleep(0.5)
         self.pen("harmless", promise=promise, what=what, but=but, t0=began)
+
+    @contextlib.contextmanager
+    def _handing_over(self, what: str, but: str | None = None) -> Iterator[None]:
+        """It is harmless, and the longest wait of a small write to each database is noted."""
+        stop = threading.Event()
+
+        def write(db: str) -> None:
+            roamer = wire.Roamer(db, hosts=[host for host in HOSTS if host != but], stay=10**6)
+            writes = [roamer.ask(*PROBES[0])]
+            while not stop.wait(0.02):
+                writes += [roamer.ask(*probe[:-1], len(writes)) for probe in PROBES]
+            roamer.leave()
+            longest = max(writes, key=lambda one: float(one["t1"] - one["t0"]))
+            self.pen("pause", db=db, what=what, **longest)
+
+        writers = [self.trial.thread(write, db) for db in DATABASES]
+        with self._harmless("S5", what, but):
+            yield
+        stop.set()
+        for writer in writers:
+            writer.join()
 
     def _inquest(
         self, what: str, hosts: Sequence[str], databases: Sequence[str] = DATABASES
@@ -177,12 +197,12 @@ class Drills:
 
     def stop_a_primary(self, chance: random.Random) -> None:
         with contextlib.ExitStack() as down:
-            with self._harmless("S5", "SIGTERM", host := self._primary(chance)):
+            with self._handing_over("SIGTERM", host := self._primary(chance)):
                 down.enter_context(self.levers.stopped(host))
 
     def move_and_drain(self, chance: random.Random) -> None:
         host = self._primary(chance)
-        with self._harmless("S5", "a move and a drain"):
+        with self._handing_over("a move and a drain"):
             done = [
                 self.fleet.neap(
                     "db", "move", chance.choice(DATABASES), "--to", chance.choice(HOSTS)
@@ -208,8 +228,9 @@ class Drills:
                 until(lambda: jobs() > before, tenants.INTERVAL_S),
                 "the pool finishes jobs while etcd is down",
             )
-            for words in (["db", "list"], ["host", "list"], ["purges"]):
-                self.pen.probe("S15", self.fleet.ask(*words), f"`{' '.join(words)}` with etcd down")
+            for words in INSPECTING:
+                self.pen.probe("S15", self.fleet.ask(*words), f"`{' '.join(words)}` with etcd down",
+                               "etcd down")
 
     def stop_the_pool(self, chance: random.Random) -> None:
         with self.levers.killed(WORKERS, "pool killed"):
@@ -246,6 +267,7 @@ class Drills:
                 "S4",
                 not failing and self.fleet.processes[host].pid == pid,
                 f"4.5 s after {host} lost a disk, it runs on, and these fail through it: {failing}",
+                "one disk of two lost",
             )
 
     def slow_a_host(self, chance: random.Random) -> None:
@@ -259,13 +281,16 @@ class Drills:
         if not waited_for():
             return
         with self.levers.ailing("slow disk", host, self.fleet.disks[host][0], SYNC, LAG):
-            began, left = time.time(), until(lambda: not waited_for(), 10, 0.2)
+            began = still = asked = time.time()
+            while (waiting := waited_for()) and asked < began + 10:
+                still, asked = asked, time.time()
             self.pen(
                 "failover",
                 promise="S3",
                 host=host,
                 t0=began,
-                seconds={"all": left and time.time() - began},
+                unsure_s=time.time() - still,
+                seconds={"all": None if waiting else still - began},
             )
 
     def lose_the_catalog(self, chance: random.Random) -> None:
@@ -285,6 +310,8 @@ class Drills:
             self.pen.probe(
                 "S10", not failing, f"with the catalog lost, these take no writes: {failing}"
             )
+            for words in INSPECTING:
+                self.pen.observe("etcd empty", words=words, code=self.fleet.neap(*words)[0])
             with self.levers.paused(hosts):
                 time.sleep(2.5)
                 self._inquest(
@@ -308,6 +335,7 @@ class Drills:
             "S10",
             (kept := wire.Roamer("pair").insist([["GET", "k"]], 20)) == ["v"],
             f"after the rebuild, pair's key reads {kept}",
+            "reads after a rebuild",
         )
         self.trial.operator.drop(chance, "pair")
 
@@ -332,6 +360,7 @@ class Drills:
                         "P10",
                         host in row["away"],
                         f"`purges` names {host}, which is away with old data: {row}",
+                        "a host that is away",
                     )
 
 
@@ -359,6 +388,8 @@ def check_tenants(fleet: Fleet, pen: Pen, operator: Operator, chance: random.Ran
             link.pipeline([["GET", "tick"], ["DBSIZE"]]) == [None, 0],
             "a new tenant sees no keys",
         )
+        pen.observe("SENTINEL about another", other="hot", masters=link.call("SENTINEL", "MASTERS"),
+                    address=link.call("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "hot"))
         link.call("SET", "k", "v")
         too_much: Sequence[tuple[str, Command]] = (
             ("key", ["MSET", "k", "w", b"k" * 65537, "v"]),
@@ -411,7 +442,9 @@ def check_tenants(fleet: Fleet, pen: Pen, operator: Operator, chance: random.Ran
 def check_diagnostics(fleet: Fleet, pen: Pen) -> None:
     for node in HOSTS + WORKERS:
         with open(f"{fleet.logs}/{node}.log", "rb") as file:
-            text = file.read() + fleet.http(node, "/metrics").encode("latin-1")
+            log = file.read()
+        pen.observe("log lines", lines=log.decode("latin-1").split("\n")[:-1])
+        text = log + fleet.http(node, "/metrics").encode("latin-1")
         leaks = [
             word
             for word in (b"-7c1e9b04", b":ttl:", b'"metric"', b"{u0.", b":whole:", b":c0-")

@@ -27,6 +27,7 @@ from .fleet import (
     UNLINK,
     WRITE,
     Fleet,
+    drop_unsynced,
     until,
 )
 from .record import Pen
@@ -36,6 +37,13 @@ Fault = contextlib.AbstractContextManager[Any]
 
 MINUTE, DAY = 60, 86400
 CLOCK_DOUBT_S = 2.5  # So that two clocks are never wrong together, as far as any host can tell.
+DELAYS_S = (0.005, 0.03, 0.15, 0.6, 2)
+
+
+class Deck:
+    def deck(self) -> list[Callable[..., Any]]:
+        """The public methods that its own class defines."""
+        return [getattr(self, name) for name in vars(type(self)) if not name.startswith("_")]
 
 
 def both_ways(side: Sequence[str], others: Sequence[str]) -> list[tuple[str, str]]:
@@ -55,9 +63,11 @@ class Levers:
 
     @contextlib.contextmanager
     def fault(
-        self, kind: str, nodes: Sequence[str], detail: Any = "", using: object = "process"
+        self, kind: str, nodes: Sequence[str], detail: Any = "", using: object = "process",
+        links: Sequence[tuple[str, str]] = (),
     ) -> Iterator[list[str]]:
-        """Yields the nodes that no other fault is using in the same way."""
+        """Yields the nodes that no other fault is using in the same way. A fault of the network
+        strikes its `links`, and not the nodes themselves."""
         free, began = [
             node for node in nodes if self.taken[node, using].acquire(blocking=False)
         ], time.time()
@@ -68,7 +78,7 @@ class Levers:
             yield free
         finally:
             if free:
-                self.pen("fault", kind=kind, nodes=free, t0=began, detail=str(detail))
+                self.pen("fault", kind=kind, nodes=free, t0=began, detail=str(detail), links=links)
             for node in free:
                 self.taken[node, using].release()
 
@@ -90,7 +100,7 @@ class Levers:
             self.fleet.kill(*nodes)
             for host in nodes:
                 if power and host in HOSTS:
-                    self.fleet.drop_unsynced(host, power)
+                    drop_unsynced(self.fleet.knobs[host], self.fleet.folders(host), power, self.pen)
             yield nodes
             self.fleet.start(*nodes)
 
@@ -103,8 +113,8 @@ class Levers:
             self.fleet.start(*nodes)
 
     @contextlib.contextmanager
-    def paused(self, nodes: Sequence[str]) -> Iterator[None]:
-        with self.fault("SIGSTOP", nodes) as nodes:
+    def paused(self, nodes: Sequence[str], kind: str = "SIGSTOP") -> Iterator[None]:
+        with self.fault(kind, nodes) as nodes:
             self.fleet.signal(signal.SIGSTOP, *nodes)
             yield
             self.fleet.signal(signal.SIGCONT, *nodes)
@@ -141,14 +151,25 @@ class Levers:
         percent: int = 100,
     ) -> Iterator[None]:
         links = both_ways(side, others)
+        links = links[:len(links) // 2] if one_way else links
         with self.fault(
             kind,
             side,
             "from " + (", ".join(others) if len(others) < 10 else "the rest"),
             using=object(),
+            links=links,
         ):
-            with self.fleet.cut(links[:len(links) // 2] if one_way else links, percent):
+            with self.fleet.cut(links, percent):
                 yield
+
+    @contextlib.contextmanager
+    def delayed(self, node: str, seconds: float, chance: random.Random) -> Iterator[None]:
+        """What it sends to other nodes, what it gets from them, or both. One node at a time."""
+        way, ends = chance.choice((("from", [0]), ("to", [1]), ("from and to", [0, 1])))
+        links = [link for link in both_ways([node], NODES) if link.index(node) in ends]
+        with self.fault("messages delayed", ["network"], f"{way} {node} by {seconds} s",
+                        links=links) as free, self.fleet.delay(links if free else [], seconds):
+            yield
 
     @contextlib.contextmanager
     def ailing(
@@ -214,18 +235,11 @@ class Levers:
                 time.sleep(CLOCK_DOUBT_S)
 
 
-class Mishaps:
+class Mishaps(Deck):
     """Each method returns a context from Levers."""
 
     def __init__(self, levers: Levers) -> None:
         self.levers, self.fleet = levers, levers.fleet
-
-    def deck(self) -> list[Callable[..., Any]]:
-        return [
-            getattr(self, name)
-            for name in vars(Mishaps)
-            if not name.startswith("_") and name != "deck"
-        ]
 
     def _a_disk(self, chance: random.Random) -> tuple[str, str]:
         return (host := chance.choice(HOSTS)), chance.choice(self.fleet.disks[host])
@@ -246,6 +260,17 @@ class Mishaps:
         host = chance.choice(HOSTS)
         until(lambda: any(path.endswith(".part") for path in self.fleet.files(host)), 2, 0.001)
         return self.levers.killed([host], "power loss while writing a file", chance)
+
+    @contextlib.contextmanager
+    def cut_the_power_while_names_are_unsynced(self, chance: random.Random) -> Iterator[None]:
+        """Syncs of folders hang for a moment first, so that there are many such names."""
+        with contextlib.ExitStack() as hanging:
+            for host in HOSTS:
+                hanging.enter_context(self.fleet.knobs[host].rule("/neap", SYNC_FOLDER, STALL))
+            time.sleep(chance.uniform(0.2, 1.5))
+            with self.levers.killed(HOSTS, "power loss of all", chance):
+                hanging.close()
+                yield
 
     def kill_a_worker_mid_job(self, chance: random.Random) -> Fault:
         worker = chance.choice(WORKERS)
@@ -294,6 +319,9 @@ class Mishaps:
             NODES,
             percent=chance.choice((3, 15, 40)),
         )
+
+    def delay_messages(self, chance: random.Random) -> Fault:
+        return self.levers.delayed(chance.choice(NODES), chance.choice(DELAYS_S), chance)
 
     def isolate_a_host(self, chance: random.Random) -> Fault:
         return self.levers.cut(
@@ -376,7 +404,7 @@ def flip_a_bit(path: str, chance: random.Random) -> Callable[[], None] | None:
     return None
 
 
-class Damage:
+class Damage(Deck):
     """Each method harms the host's data, and leaves it running. `undos` mend the run files that
     were damaged last."""
 
@@ -386,11 +414,7 @@ class Damage:
         self.old_images: list[str] = []
 
     def deck(self) -> list[Callable[..., Any]]:
-        return [
-            getattr(self, name)
-            for name in vars(Damage)
-            if not name.startswith("_") and name not in ("deck", "prepare")
-        ]
+        return [card for card in super().deck() if card not in (self.deck, self.prepare)]
 
     def _flip(
         self, paths: Sequence[str], chance: random.Random, what: str = "bits flipped"

@@ -20,6 +20,8 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
+from . import names
+from .delays import DelayLine, device_of
 from .record import Pen
 from .wire import ADDRESS, ETCD, HOSTS, NODES, SUBNET, TWIN, WORKERS
 
@@ -49,10 +51,14 @@ def until(attempt: Callable[..., Any], seconds: float, pause: float = 0.1) -> An
 class Knobs:
     """One host's side of shim.c."""
 
-    RULES, SPANS, END = 48, 48 + 8 * 128, 48 + 8 * 128 + 2048 * 40
+    RULES = 48
+    SPANS = RULES + 8 * 128
+    NAMES = SPANS + 2048 * 40
+    END = NAMES + 2048 * 512
 
     def __init__(self, path: str, sync_us: int) -> None:
         self.path, self.lock = path, threading.Lock()
+        os.makedirs(path + ".saved")
         with open(path, "w+b") as file:
             file.truncate(self.END)
             self.bytes = mmap.mmap(file.fileno(), self.END)
@@ -89,10 +95,44 @@ class Knobs:
         finally:
             self.bytes[at:at + 4] = bytes(4)
 
+    def _take(self, begin: int, end: int, layout: str) -> Iterator[tuple[Any, ...]]:
+        table, self.bytes[begin:end] = self.bytes[begin:end], bytes(end - begin)
+        return struct.iter_unpack(layout, table)
+
     def take_unsynced(self) -> list[tuple[int, ...]]:
-        spans = [span[:4] for span in struct.iter_unpack("5q", self.bytes[self.SPANS:]) if span[0]]
-        self.bytes[self.SPANS:] = bytes(self.END - self.SPANS)
-        return spans
+        return [span[:4] for span in self._take(self.SPANS, self.NAMES, "5q") if span[0]]
+
+    def take_unsynced_names(self) -> list[names.Change]:
+        def text(field: bytes) -> str:
+            return field.partition(b"\0")[0].decode()
+
+        return [names.Change(turn, kind, inode, before, text(path), text(source),
+                             f"{self.path}.saved/{slot}")
+                for slot, (turn, kind, inode, before, path, source)
+                in enumerate(self._take(self.NAMES, self.END, "4q240s240s")) if turn > 0]
+
+
+def drop_unsynced(knobs: Knobs, folders: Sequence[str], chance: random.Random, pen: Pen) -> None:
+    """What a power loss does to a dead host's files: all or some of the bytes that no sync covered
+    turn back into zeros, and such names go back to what they were."""
+    paths = {}
+    for folder in folders:
+        for path in glob.glob(folder + "/*") + glob.glob(folder + "/*/*"):
+            paths[(info := os.stat(path)).st_dev, info.st_ino] = path
+    share, dropped = chance.choice((1, 1, 0.5)), 0
+    for size, device, inode, at in knobs.take_unsynced():
+        if (path := paths.get((device, inode), "")) and chance.random() < share:
+            torn = chance.choice((0, 0, chance.randrange(size))) // 512 * 512
+            with contextlib.suppress(OSError), open(path, "r+b") as file:
+                zeros = bytes(max(0, min(size, os.path.getsize(path) - at) - torn))
+                dropped += os.pwrite(file.fileno(), zeros, at + torn) > 0
+    pen("count", what="unsynced writes dropped", n=dropped)
+    pen("count", what="unsynced names dropped", n=names.lose(knobs.take_unsynced_names(), chance))
+
+
+def build_shim(path: str) -> None:
+    source = os.path.dirname(os.path.abspath(__file__)) + "/shim.c"
+    shell("gcc", "-O1", "-shared", "-fPIC", source, "-o", path)
 
 
 class Fleet:
@@ -119,15 +159,8 @@ class Fleet:
         for disk in sum(self.disks.values(), []):
             os.makedirs(disk)
             shell("mount", "-t", "tmpfs", "-o", "size=" + DISK_SIZE, "disk", disk)
-        shell(
-            "gcc",
-            "-O1",
-            "-shared",
-            "-fPIC",
-            os.path.dirname(os.path.abspath(__file__)) + "/shim.c",
-            "-o",
-            scratch + "/shim.so",
-        )
+        build_shim(scratch + "/shim.so")
+        self.delay_line = DelayLine()
         self._wire_up()
         subprocess.run(
             [
@@ -187,6 +220,13 @@ class Fleet:
                     f"address add {ADDRESS[node]}/24 dev wire",
                 ],
             )
+        for node in NODES:
+            device = device_of(node)
+            shell("ip", "link", "set", device, "netns", f"{self.scratch}/{node}.net")
+            shell(*self._on(node), "ip", "link", "set", device, "up", "txqueuelen", "10000")
+            # A packet may come by one device, and its answer leave by the other.
+            shell(*self._on(node), "sh", "-c",
+                  "for one in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 >$one; done")
 
     def _on(self, node: str) -> list[str]:
         return ["nsenter", f"--net={self.scratch}/{node}.net"]
@@ -212,18 +252,21 @@ class Fleet:
         config = f"{self.scratch}/{setup}/machines/{ADDRESS[node]}/{node}.toml"
         return [*self._on(machine), program, "serve", node.split("-")[0], "--config", config]
 
-    def _serve(self, node: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
+    def spawn(self, words: list[str], log_name: str,
+              knobs: Knobs | None) -> subprocess.Popen[bytes]:
         environment = dict(os.environ, GOMAXPROCS="2", NEAP_DUMPABLE="true")
+        if knobs:
+            environment.update(LD_PRELOAD=self.scratch + "/shim.so", KNOBS=knobs.path,
+                               ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0")
+        with open(f"{self.logs}/{log_name}.log", "ab") as log:
+            return subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                    env=environment, start_new_session=True)
+
+    def _serve(self, node: str, machine: str, *flags: str) -> subprocess.Popen[bytes]:
         if node in HOSTS:
             flags += ("--cores", "3", "--restless", str(node in RESTLESS).lower())
-            environment.update(LD_PRELOAD=self.scratch + "/shim.so", KNOBS=self.knobs[node].path,
-                               ASAN_OPTIONS="verify_asan_link_order=0:detect_leaks=0")
-        if machine != node:
-            del environment["KNOBS"]
-        with open(f"{self.logs}/{machine}.log", "ab") as log:
-            return subprocess.Popen(
-                [*self.serving_words(node, machine), *flags], stdin=subprocess.DEVNULL, stdout=log,
-                stderr=log, env=environment, start_new_session=True)
+        return self.spawn([*self.serving_words(node, machine), *flags], machine,
+                          self.knobs.get(machine))
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
@@ -231,6 +274,8 @@ class Fleet:
             flags += ["--dir", *self.folders(node)] if node in HOSTS else []
             with self.lock:
                 self.kill(node)
+                if node in HOSTS:  # Other faults may have changed its folders since.
+                    self.knobs[node].take_unsynced_names()
                 self.processes[node] = self._serve(node, node, *flags)
                 self.meant_to_run.add(node)
                 with open(f"{self.scratch}/pids/{node}", "w") as file:
@@ -312,30 +357,27 @@ class Fleet:
                         quiet_until[node] = time.time() + 3
                         self.start(node)
 
-    # Disks and links
+    # Links
 
-    def drop_unsynced(self, host: str, chance: random.Random) -> None:
-        """What a power loss does to a dead host's files: all or some of the bytes that no sync
-        covered turn back into zeros."""
-        paths = {}
-        for path in self.files(host, "*") + [
-            path for folder in self.folders(host) for path in glob.glob(folder + "/*")
-        ]:
-            paths[(info := os.stat(path)).st_dev, info.st_ino] = path
-        share, dropped = chance.choice((1, 1, 0.5)), 0
-        for size, device, inode, at in self.knobs[host].take_unsynced():
-            if (path := paths.get((device, inode), "")) and chance.random() < share:
-                torn = chance.choice((0, 0, chance.randrange(size))) // 512 * 512
-                with contextlib.suppress(OSError), open(path, "r+b") as file:
-                    dropped += (
-                        os.pwrite(
-                            file.fileno(),
-                            bytes(max(0, min(size, os.path.getsize(path) - at) - torn)),
-                            at + torn,
-                        )
-                        > 0
-                    )
-        self.pen("count", what="unsynced writes dropped", n=dropped)
+    @contextlib.contextmanager
+    def delay(self, links: list[tuple[str, str]], seconds: float) -> Iterator[None]:
+        """Holds back what the first node of each pair sends to the second."""
+
+        def route(verb: str) -> None:
+            for node in {sender for sender, _ in links}:
+                shell(*self._on(node), "ip", "-batch", "-", lines=[
+                    f"route {verb} {ADDRESS[receiver]} dev {device_of(node)} src {ADDRESS[node]}"
+                    for sender, receiver in links if sender == node])
+
+        for link in links:
+            self.delay_line.seconds[link].value = seconds
+        delivered = self.delay_line.delivered.value
+        route("add")
+        try:
+            yield
+        finally:
+            route("del")
+            self.pen("count", what="packets delayed", n=self.delay_line.delivered.value - delivered)
 
     @contextlib.contextmanager
     def cut(self, links: list[tuple[str, str]], percent: int) -> Iterator[None]:
@@ -380,9 +422,10 @@ class Fleet:
         cluster = f"--cluster={self.scratch}/{setup}/cluster.json"
         return [program, *map(str, words), "--json", cluster]
 
-    def neap(self, *words: Any, limit: float = 60) -> tuple[int | None, Any, str]:
+    def neap(self, *words: Any, limit: float = 60,
+             slip: bool = False) -> tuple[int | None, Any, str]:
         """Runs an operator's command, and kills it after `limit` seconds. Returns its exit code,
-        its JSON and its complaint."""
+        its JSON and its complaint. A `slip` is wrong on purpose."""
         began = time.time()
         try:
             done = subprocess.run(
@@ -401,6 +444,7 @@ class Fleet:
             words=list(map(str, words)),
             t0=began,
             code=code,
+            slip=slip,
             said=complaint if code != 0 else "",
         )
         try:
@@ -412,6 +456,13 @@ class Fleet:
         """The JSON of a command that succeeded, or None."""
         code, printed, _ = self.neap(*words, limit=limit)
         return (printed if printed is not None else {}) if code == 0 else None
+
+    def must(self, *words: Any) -> Any:
+        """The JSON of a command that a drill can't do without."""
+        code, printed, complaint = self.neap(*words)
+        if code != 0:
+            raise RuntimeError(f"{words} exits {code}: {complaint}")
+        return printed
 
     def http(self, node: str, path: str) -> str:
         with contextlib.suppress(OSError), socket.create_connection(

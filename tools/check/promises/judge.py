@@ -1,18 +1,28 @@
 """Holds a record against each promise of PROMISES.md, and prints the verdicts."""
 import collections
-import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
-from . import record, wire
+from . import record, saved_list, wire
+from .saved_list import Promise
+from .verdicts import operating, replies
 from .verdicts.answers import counters, expiry, histories, messages
 from .verdicts.hearing import Hearing
+from .verdicts.observations import apply_rules
 from .verdicts.purging import purging
 from .verdicts.rewrites import phases, rewrites, schedule
 from .verdicts.service import rest, service
 
+RULES = replies.RULES | operating.RULES
+
+
+def observations(hearing: Hearing) -> None:
+    apply_rules(RULES, hearing)
+
+
 # `rest` comes last, since it draws on what the others have found.
-CHECKS = (histories, counters, expiry, messages, purging, rewrites, phases, schedule, service, rest)
+CHECKS = (histories, counters, expiry, messages, purging, rewrites, phases, schedule, service,
+          observations, rest)
 
 
 def summary(hearing: Hearing) -> Iterator[str]:
@@ -51,48 +61,63 @@ def summary(hearing: Hearing) -> Iterator[str]:
     yield f"commonest errors: {refusals.most_common(6)}"
 
 
-def promises() -> dict[str, str]:
-    """{id: what checks it}, from the list."""
-    with open(os.path.dirname(os.path.realpath(__file__)) + "/PROMISES.md") as text:
-        return dict(re.findall(r"(?m)^\| ([A-Z]\d+) \|.*\| (.*) \|$", text.read()))
-
-
-def main(path: str) -> int:
-    if not (events := record.read(path))["trial"]:
-        print("The trial did not start.")
-        return 2
+def hear(events: record.Record) -> Hearing:
     hearing = Hearing(events)
     for check in CHECKS:
         check(hearing)
-    print("", *summary(hearing), "", sep="\n")
-    tally = collections.Counter[str]()
-    for promise, checker in promises().items():
-        counts = ", ".join(f"{n} {what}" for what, n in hearing.counts[promise].items() if n)
-        if evidence := list(dict.fromkeys(hearing.evidence[promise])):
-            unlike = {
-                re.sub(r"^an? .*? of |removed by .*? at|[0-9a-f]{16}|[\d.]+", "", line): line
-                for line in reversed(evidence)
-            }
-            verdict, detail = "BROKEN", f"{len(evidence)} times" + "".join(
-                f"\n{'':8}{line}" for line in list(unlike.values())[-5:]
-            )
-        else:
-            verdict, detail = (
-                ("held", counts)
-                if counts
-                else (
-                    "not checked",
-                    "not by this seed" if checker.startswith("run") else "see " + checker,
-                )
-            )
-        tally[verdict] += 1
-        print(f"{promise:4}{verdict:12} {detail}")
-    for mishap in events["mishap"]:
-        print("\nThe trial itself failed:", mishap["text"])
-    broken = [promise for promise, evidence in hearing.evidence.items() if evidence]
-    print(
-        f"\n{dict(tally)}"
-        + f"; broken: {' '.join(broken)}" * bool(broken)
-        + "; the trial was cut short" * (not events["finished"])
-    )
-    return 1 if broken else 2 if events["mishap"] or not events["finished"] else 0
+    return hearing
+
+
+def examples(lines: list[str]) -> str:
+    """A few that differ in more than their figures."""
+    unlike = {re.sub(r"^an? .*? of |removed by .*? at|[0-9a-f]{16}|[\d.]+", "", line): line
+              for line in reversed(lines)}
+    return f"{len(set(lines))} times" + "".join(
+        f"\n{'':8}{line}" for line in list(unlike.values())[-5:])
+
+
+def verdict(name: str, promise: Promise, hearings: Sequence[Hearing],
+            open_bugs: set[str]) -> tuple[str, str]:
+    """On one promise, by all of the trials together, and the grounds for it."""
+    counts = sum((hearing.counts[name] for hearing in hearings), collections.Counter[str]())
+    counted = "; ".join(f"{n} {what}" for what, n in counts.items())
+    bugs = ", ".join(bug for bug in promise.bugs if bug in open_bugs)
+    tests = ", ".join(promise.tests)
+    if evidence := [line for hearing in hearings for line in hearing.evidence[name]]:
+        return "BROKEN", f"(open: {bugs}) " * bool(bugs) + examples(evidence)
+    if bugs:
+        return "open bug", bugs + f". It did not show in: {counted}" * bool(counted)
+    if doubts := [line for hearing in hearings for line in hearing.doubts[name]]:
+        return "unchecked", "undecided " + examples(doubts)
+    if not promise.cases:
+        return "unchecked", "see " + tests
+    exercised = {what.split(", ")[0] for what in counts}
+    if missing := [case for case in promise.cases if case not in exercised]:
+        return "unchecked", "not exercised: " + "; ".join(missing)
+    return ("in part", f"{counted}. For the rest, see {tests}") if tests else ("held", counted)
+
+
+def main(paths: Sequence[str]) -> int:
+    hearings, went_wrong = [], False
+    for path in paths:
+        if not (events := record.read(path))["trial"]:
+            print(f"The trial of {path} did not start.")
+            return 2
+        hearings.append(hearing := hear(events))
+        print("", *summary(hearing), sep="\n")
+        for mishap in events["mishap"]:
+            print("The trial itself failed:", mishap["text"])
+        print("" if events["finished"] else "The trial was cut short.\n")
+        went_wrong |= bool(events["mishap"] or not events["finished"])
+        events.clear()  # A record takes about a gigabyte.
+    promises, open_bugs = saved_list.promises(), saved_list.open_bugs()
+    tally = collections.defaultdict(list)
+    for name, promise in promises.items():
+        word, grounds = verdict(name, promise, hearings, open_bugs)
+        tally[word].append(name)
+        print(f"{name:4}{word:10} {grounds}")
+    print("", *(f"{len(names)} {word}: {' '.join(names)}" for word, names in tally.items()),
+          sep="\n")
+    if others := open_bugs - {bug for promise in promises.values() for bug in promise.bugs}:
+        print("open bugs that the list puts under no promise:", ", ".join(sorted(others)))
+    return 1 if "BROKEN" in tally else 2 if went_wrong else 0

@@ -26,12 +26,13 @@ LASTS_S = FAILOVER_S + 1.05 * tenants.INTERVAL_S + 5 + 8
 
 class Lasting(Drills):
     @contextlib.contextmanager
-    def _deadlines_hold(self, what: str, but: str | None = None) -> Iterator[None]:
+    def _deadlines_hold(self, what: str, but: str | None = None,
+                        promises: str = "B9 P1") -> Iterator[None]:
         """Every host but that one must go on purging in time, though the fault has not ended."""
         began = time.time()
         yield
         time.sleep(max(0, began + LASTS_S - time.time()))
-        self.pen("steadfast", what=what, but=but, t0=began + FAILOVER_S)
+        self.pen("steadfast", what=what, but=but, promises=promises, t0=began + FAILOVER_S)
 
     def leave_a_disk_stuck(self, chance: random.Random) -> None:
         """Also under a database that is only read, so that no commit waits on that disk."""
@@ -99,7 +100,8 @@ class Lasting(Drills):
         """Its command gets a moment of the processor now and then, as over a very slow link."""
         db, folder = chance.choice(("packed", "hot")), f"{self.fleet.scratch}/backups/slow"
         words = self.fleet.command("db", "backup", db, "--to", folder)
-        with self.levers.fault("slow backup", [db]), self._deadlines_hold(f"{db} is backed up"):
+        with self.levers.fault("slow backup", [db]), self._deadlines_hold(
+                f"{db} is backed up", promises="B9 P1 C8"):
             with subprocess.Popen(words, stdout=DEVNULL, stderr=DEVNULL) as it:
                 end = time.time() + LASTS_S
                 until(lambda: it.poll() is not None or glob.glob(f"{folder}/files/*"), 10, 0.001)
@@ -138,7 +140,7 @@ class Lasting(Drills):
                 witness.reads["LRANGE", "jobs", "0", "-1"] = ["1", "2", "3"]
             self.fleet.signal(signal.SIGCONT, host)
         time.sleep(3)
-        witness.testify("W5", f"{host} thawed with the commands of clients that had gone")
+        witness.testify("W39", f"{host} thawed with the commands of clients that had gone")
         self.trial.operator.drop(chance, witness.name)
 
     def change_families_under_a_client(self, chance: random.Random) -> None:

@@ -128,8 +128,8 @@ class Mixups(Drills):
                 if witness.files_with(witness.secret, aside):
                     with open(aside + "/label") as label:
                         name = re.findall(r"(?m)^folder (\w+)", label.read()) + ["no id"]
-                    self.pen.probe("P10", name[0] in str(printed), f"{aside}, with {name[0]}, has "
-                                   f"a deleted value, and `db purge` says {printed}")
+                    self.pen.probe("P10 P12", name[0] in str(printed), f"{aside}, with {name[0]}, "
+                                   f"has a deleted value, and `db purge` says {printed}")
 
     def wander_between_folders(self, chance: random.Random) -> None:
         """Two hosts take turns to restart on one of three sets of folders, at times for a moment

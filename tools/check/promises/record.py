@@ -48,11 +48,15 @@ class Pen:
         self("note", text=text)
         print(f"{time.time() - self.began:6.1f} {text}", flush=True)
 
-    def probe(self, promise: str, ok: object, what: str) -> None:
+    def probe(self, promise: str, ok: object, what: str, case: str = "probes") -> None:
         """A small experiment whose outcome needs nothing else from the record."""
-        self("probe", promise=promise, ok=bool(ok), what=what)
+        self("probe", promise=promise, ok=bool(ok), what=what, case=case)
         if not ok:
             self.say(f"!! {promise}: {what}")
+
+    def observe(self, case: str, **facts: Any) -> None:
+        """What a drill saw, for the rule of that name in verdicts/."""
+        self("observation", case=case, facts=facts)
 
     def bind(self, path: str) -> None:
         with gzip.open(path, "wt", compresslevel=1) as whole:

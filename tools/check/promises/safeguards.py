@@ -59,8 +59,13 @@ class Safeguards(Drills):
                     link.send(command)
             for link, (command, right) in zip(links, reads) if moved_on else ():
                 with contextlib.suppress(OSError):
-                    self.pen.probe("W26", (got := link.read()) == right or wire.error(got),
-                                   f"{host} woke from a standstill, and gave {got} for {command}")
+                    self.pen.observe("replies after a standstill", command=command, right=right,
+                                     reply=(reply := link.read()))
+                    if command[0] == "SETNX" and reply == 1:
+                        witness.reads["GET", "gone"] = "again"
+        if moved_on:
+            witness.reads |= {("GET", "k"): "new", ("HGET", "first:hash", "f0"): "new"}
+            self.pen.observe("reads after a standstill", struck=True, wrong=witness.wrong())
         self.trial.operator.drop(chance, witness.name)
 
     def carry_a_purges_date_about(self, chance: random.Random) -> None:
@@ -81,7 +86,7 @@ class Safeguards(Drills):
             pass
         self.trial.recover("a restart", time.time())
         expect_kept(witness.name, "a restart")
-        spare = chance.choice([one for one in HOSTS if one not in witness.shown()["replicas"]])
+        spare = witness.stranger(chance)
         insist = self.trial.operator.insist
         if insist(chance, "db", "move", witness.name, "--to", spare) is not None:
             expect_kept(witness.name, "a move")

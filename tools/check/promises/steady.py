@@ -7,13 +7,12 @@ import contextlib
 import csv
 import json
 import os
-import signal
 import socket
-import subprocess
+import threading
 import time
-from typing import Any
 
 from . import wire
+from .local import Local
 from .record import Pen
 
 DATABASES, INTERVAL_S, SETTLING, MEASURED = 60, 9, 6, 3  # The last two count intervals.
@@ -21,25 +20,20 @@ SIZE_STEP, WORKERS = 2000, 2
 TWICE_THE_LOAD = 2 * SIZE_STEP * sum(range(1, DATABASES + 1)) // INTERVAL_S  # bytes a second
 
 
-def run(program: str, folder: str, pen: Pen) -> None:
-    def neap(*words: Any) -> str:
-        return subprocess.run(
-            [program, *map(str, words)],
-            env=os.environ | {"NEAP_CLUSTER": folder + "/cluster.json"},
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            check=True,
-        ).stdout
+def say_nothing(case: str, address: str, pen: Pen) -> None:
+    """Notes when a host closes such a connection. Only this cluster is left alone for so long."""
+    host, port = address.split(":")
+    with socket.create_connection((host, int(port)), 70) as link:
+        began = time.time()
+        with contextlib.suppress(OSError):
+            while link.recv(4096):
+                pass
+        pen.observe(case, seconds=time.time() - began)
 
-    def kill_all() -> None:
-        with open(folder + "/cluster.json") as file:
-            pids = [node["pid"] for node in json.load(file)["nodes"]]
-        for pid in pids:
-            os.kill(pid, signal.SIGKILL)
-        for pid in pids:  # This is the first process of its namespace, so they are its children.
-            with contextlib.suppress(ChildProcessError):
-                os.waitpid(pid, 0)
+
+def run(program: str, folder: str, pen: Pen) -> None:
+    cluster = Local(program, folder)
+    neap = cluster.neap
 
     def asks_since(moment: float) -> list[tuple[float, str]]:
         neap("rewrites", "--events", folder + "/events.csv")
@@ -119,12 +113,15 @@ def run(program: str, folder: str, pen: Pen) -> None:
                 )
             )
             link.makefile("rb").read()
+    host = cluster.nodes()["host-0"]
+    for case, port in (("a silent member", "peer"), ("a silent client", "client")):
+        threading.Thread(target=say_nothing, args=(case, host[port], pen), daemon=True).start()
     watch("all were loaded at once")
     # The peak is promised on a pool of twice the load. A larger one may call the catch-up forward.
     neap("pool", "set", "--worker-rate", TWICE_THE_LOAD // WORKERS)
-    kill_all()
+    cluster.kill(*cluster.nodes())
     dark_since = time.time()
     time.sleep(1.1 * INTERVAL_S)
     neap(*start)
     watch("a power loss", dark_since)
-    kill_all()
+    cluster.kill(*cluster.nodes())

@@ -58,14 +58,13 @@ def cold_rows_are_right(db: str, seconds: float = 30) -> list[int] | None:
     ]
 
 
-def prepare(db: str) -> bool:
+def prepare(db: str) -> None:
     rows = [
         ["MSET", *itertools.chain(*map(cold_row, range(at, at + 100)))]
         for at in range(0, cells.COLD_ROWS, 100)
     ]
-    return bool(
-        wire.Roamer(db).insist([*rows, ["SCRIPT", "LOAD", cells.SCRIPT], ["SET", "tick", 0]])
-    )
+    if not wire.Roamer(db).insist([*rows, ["SCRIPT", "LOAD", cells.SCRIPT], ["SET", "tick", 0]]):
+        raise RuntimeError(f"{db} could not be filled")
 
 
 def count_up(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
@@ -411,16 +410,22 @@ def run_all(db: str, loops: list[Loop], seed: int, pen: Pen, stop: Flag) -> None
         thread.join()
 
 
-def loops_of(db: str, seed: int) -> list[Loop]:
-    def client(name: str, habit: str, pause_s: float) -> Loop:
-        return lambda db, _, pen, stop: cells.Client(name, db, habit, seed, pen, pause_s).run(stop)
+def client(name: str, habit: str, seed: int, pause_s: float) -> Loop:
+    return lambda db, _, pen, stop: cells.Client(name, db, habit, seed, pen, pause_s).run(stop)
 
+
+def few_loops(seed: int) -> list[Loop]:
+    """A light load, for a database that is not one of TENANTS."""
+    return [count_up, expire, *(client(f"u{i}", "usual", seed, 0.06) for i in range(2))]
+
+
+def loops_of(db: str, seed: int) -> list[Loop]:
     tenant = TENANTS[db]
     loops: list[Loop] = [count_up, plant_markers]
     if not tenant.clients:
         return loops + [plant_rarer_markers]
-    loops += [expire, publish, subscribe, subscribe, client("w", "waiter", 0.1)]
-    loops += [client(f"u{i}", "usual", tenant.pause_s) for i in range(tenant.clients)]
-    loops += [client(f"f{i}", "whole", 0.4) for i in range(2)]
+    loops += [expire, publish, subscribe, subscribe, client("w", "waiter", seed, 0.1)]
+    loops += [client(f"u{i}", "usual", seed, tenant.pause_s) for i in range(tenant.clients)]
+    loops += [client(f"f{i}", "whole", seed, 0.4) for i in range(2)]
     loops += [scatter] * (db == "sliced")
-    return loops + [client(f"g{i}", "large", 1.0) for i in range(2 * tenant.large)]
+    return loops + [client(f"g{i}", "large", seed, 1.0) for i in range(2 * tenant.large)]

@@ -12,9 +12,15 @@ from multiprocessing.process import BaseProcess
 from typing import Any
 
 from . import cells, chores, drills, faults, record, steady, sweeper, tenants, wire
+from .aims import AtJobs, AtPrimaries
+from .drills import Drills
 from .fleet import RESTLESS, Fleet, shell, until
 from .lasting import Lasting
+from .lone import Lone
 from .mixups import Mixups
+from .operating import Operating
+from .replica_counts import ReplicaCounts
+from .replies import Replies
 from .safeguards import Safeguards
 from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
@@ -101,21 +107,29 @@ class Trial:
             sweeper.Sweeper(self.fleet, self.pen).run, DATABASES, self.stop_sweeps, self.urgent
         )
         self.fork(sweeper.watch_lag, self.pen, self.stop_sweeps)
+        self.fork(self.fleet.delay_line.run)
         self.thread(self.fleet.supervise)
         self.thread(self.count_desks)
-        self.thread(steady.run, self.options.neap, self.fleet.scratch + "/steady", self.pen)
+        beside = [
+            self.thread(steady.run, self.options.neap, self.fleet.scratch + "/steady", self.pen),
+            self.thread(Lone(self).run),
+        ]
         try:
             time.sleep(4)
             if self.options.upgrade_from:
                 self.roll_forward()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
-            self.try_safeguards()
+            self.each_once([Safeguards, ReplicaCounts])
             finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
             if finishing:
                 finishing.join()
+            self.fleet.ask("pool", "set", "--worker-rate", "0")
+            self.each_once([Replies, Operating])
             self.calm(load, sweeps)
+            for thread in beside:
+                thread.join()
             self.pen("finished")
         except Stuck as why:
             self.pen.say(f"giving up: {why}")
@@ -149,7 +163,7 @@ class Trial:
             "--yes",
         )
         for db, tenant in tenants.TENANTS.items():
-            code, _, complaint = self.fleet.neap(
+            self.fleet.must(
                 "db",
                 "create",
                 db,
@@ -164,8 +178,7 @@ class Trial:
                 "--interval",
                 f"{self.intervals[db]}s",
             )
-            if code != 0 or not tenants.prepare(db):
-                raise RuntimeError(f"{db} could not be set up: {complaint}")
+            tenants.prepare(db)
         self.recover("the start", time.time())
 
     def count_desks(self) -> None:
@@ -182,7 +195,8 @@ class Trial:
                     )
                     last[host] = now
 
-    def recover(self, after: str, ended: float, victim: str | None = None) -> None:
+    def recover(self, after: str, ended: float, victim: str | None = None,
+                databases: Sequence[str] = DATABASES) -> None:
         """Notes how long after `ended` each database takes a write, and waits until all have every
         copy, undamaged."""
 
@@ -192,7 +206,7 @@ class Trial:
                 and time.time() - ended
             )
 
-        for db, seconds in zip(DATABASES, drills.side_by_side(first_write, DATABASES)):
+        for db, seconds in zip(databases, drills.side_by_side(first_write, databases)):
             shown = {} if seconds else self.fleet.ask("db", "show", db) or {}
             self.pen(
                 "recovery",
@@ -271,7 +285,7 @@ class Trial:
             raise Stuck(states)
         self.pen("settled")
 
-    def drills(self, kinds: Sequence[type[drills.Drills]], seconds: float) -> None:
+    def drills(self, kinds: Sequence[type[Drills]], seconds: float) -> None:
         """As many as fit the time. Consecutive seeds begin at different ones."""
         decks = itertools.zip_longest(*(kind(self).deck() for kind in kinds))
         deck, end = [drill for some in decks for drill in some if drill], time.time() + seconds
@@ -284,8 +298,8 @@ class Trial:
             drill(self.chance_for("drill", number))
             self.recover(drill.__name__, time.time())
 
-    def try_safeguards(self) -> None:
-        for drill in Safeguards(self).deck():
+    def each_once(self, kinds: Sequence[type[Drills]]) -> None:
+        for drill in (drill for kind in kinds for drill in kind(self).deck()):
             if not self.options.only or drill.__name__ in self.options.only:
                 self.pen.say(f"drill: {drill.__name__}")
                 drill(self.chance_for("drill", drill.__name__))
@@ -321,6 +335,9 @@ class Trial:
         damages, mishaps = dealer(self.seed, self.damage.deck(), only), dealer(
             self.seed, faults.Mishaps(self.levers).deck(), only
         )
+        purged = [db for db in DATABASES if db != "quiet"]
+        aimed = dealer(self.seed, AtPrimaries(self.levers, DATABASES).deck()
+                       + AtJobs(self.levers, purged).deck(), only)
         errands = [
             dealer(self.seed, deck, only)
             for deck in (
@@ -361,6 +378,9 @@ class Trial:
             for thread in [
                 self.thread(mishap, next(mishaps), self.chance_for("mishap", number, i))
                 for i in range(chance.choice((3, 5, 7)))
+            ] + [
+                self.thread(mishap, next(aimed), self.chance_for("aimed", number, i))
+                for i in range(2)
             ]:
                 thread.join()
             self.recover(f"round {number} ({damage.__name__})", time.time(), victim)
@@ -372,7 +392,6 @@ class Trial:
         """No operator purges anything from here on, so the deadline is kept by periodic rewrites
         alone."""
         self.pen.say("calm")
-        self.fleet.ask("pool", "set", "--worker-rate", "0")
         members = until(
             lambda: all(
                 one["up"] for one in (self.fleet.ask("status") or {}).get("etcd", [{"up": False}])
@@ -411,7 +430,7 @@ class Trial:
             | {"whole"}
         )
         roamer = wire.Roamer(db)
-        for cell in map(cells.Cell, sorted(names)) if tenants.TENANTS[db].clients else ():
+        for cell in map(cells.Cell, sorted(names)) if db != "quiet" else ():
 
             def read() -> bool:
                 op = dict(cell=cell.name, form="multi", cmds=cell.dump())
@@ -431,7 +450,7 @@ class Trial:
             (wrong := tenants.cold_rows_are_right(db)) == [0],
             f"wrong cold rows in {db} at the end: {wrong}",
         )
-        with wire.Link(self.chance.choice(HOSTS), db) as link:
+        with wire.Link(self.chance.choice(wire.hosts_of(db)), db) as link:
             keys = link.scan(300)
             self.pen.probe(
                 "W18",

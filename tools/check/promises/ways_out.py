@@ -68,7 +68,7 @@ class WaysOut(Drills):
                 witness.write([["HSET", "first:hash", "later", "v"]])
                 witness.reads["HGET", "first:hash", "later"] = "v"
                 witness.neap("purge", "--wait", "--timeout", "15s")
-                witness.testify("W24", f"a salvage of {lost}, and a rewrite")
+                witness.testify("W24", f"a salvage of {lost}, and a rewrite", "db salvage")
         self.trial.operator.drop(chance, witness.name)
 
     def accept_a_loss_and_then_lose_that_disk(self, chance: random.Random) -> None:
@@ -91,7 +91,8 @@ class WaysOut(Drills):
             time.sleep(chance.choice((0, 4)))
         if witness.read(12) is None:  # The first may have left only that host in sync.
             witness.neap("accept-loss", "--yes", "--timeout", "20s")
-        witness.testify("W24", f"`db accept-loss` on {host} said {said}, and its disk was emptied")
+        witness.testify("W24", f"`db accept-loss` on {host} said {said}, and its disk was emptied",
+                        "db accept-loss")
         self.trial.recover("a disk was emptied while all hosts were down", time.time(), host)
         self.trial.operator.drop(chance, witness.name)
 

@@ -22,6 +22,9 @@ NODES = HOSTS + WORKERS + ETCD
 TWIN = "twin"  # A spare machine, for a copy of a host.
 ADDRESS = {node: SUBNET + str(i + 1) for i, node in enumerate([*NODES, TWIN])}
 CLIENT_PORT = 7400
+LONE = "lone"  # The one host of another cluster, and its database.
+ENDPOINT = {node: (address, CLIENT_PORT) for node, address in ADDRESS.items()} | {
+    LONE: ("127.0.0.1", 7500)}
 LONGEST_VALUE = 6 << 20
 # Errors that answer a command on its merits. Any other is a refusal, after which the command must
 # never apply.
@@ -42,6 +45,10 @@ VERDICTS = (
 def password(db: str) -> str:
     """A copy, such as plain.3, has its source's."""
     return f"pw-{db.split('.')[0]}-7c1e9b04"
+
+
+def hosts_of(db: str) -> list[str]:
+    return [LONE] if db == LONE else HOSTS
 
 
 # In the record, {a7:5000} stands for 5,000 bytes that begin with {a7:5000: and follow from that
@@ -127,7 +134,7 @@ class Link:
         self, host: str, db: str, family: int = 0, timeout: float = 6, secret: str | None = None
     ) -> None:
         self.host, self.family, self.number = host, family, next(Link.numbers)
-        self.socket = socket.create_connection((ADDRESS[host], CLIENT_PORT), timeout)
+        self.socket = socket.create_connection(ENDPOINT[host], timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.replies = self.socket.makefile("rb")
         try:
@@ -196,7 +203,7 @@ class Roamer:
         family: int = 0,
         chance: random.Random = random.SystemRandom(),
         stay: int = 100,
-        hosts: Sequence[str] = HOSTS,
+        hosts: Sequence[str] = (),
         timeouts: Sequence[float] = (2, 6, 6),
     ) -> None:
         self.db, self.family, self.chance, self.stay, self.hosts, self.timeouts = (
@@ -204,7 +211,7 @@ class Roamer:
             family,
             chance,
             stay,
-            hosts,
+            hosts or hosts_of(db),
             timeouts,
         )
         self.link: Link | None = None

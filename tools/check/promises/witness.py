@@ -1,8 +1,10 @@
 """A database that has one client, which therefore knows what every key must hold."""
 
+import contextlib
 import itertools
 import os
-from collections.abc import Sequence
+import random
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from . import wire
@@ -37,6 +39,11 @@ class Witness:
 
     def shown(self) -> Any:
         return until(lambda: self.fleet.ask("db", "show", self.name), 30)
+
+    def stranger(self, chance: random.Random) -> str:
+        """A host that has no replica of it."""
+        replicas = self.shown()["replicas"]
+        return chance.choice([host for host in HOSTS if host not in replicas])
 
     def write(self, commands: Sequence[Command], hosts: Sequence[str] = HOSTS) -> bool:
         return bool(wire.Roamer(self.name, hosts=hosts).insist(commands, 20))
@@ -75,13 +82,17 @@ class Witness:
         return replies and {read: got for (read, right), got in zip(self.reads.items(), replies)
                             if got != right}
 
-    def testify(self, promise: str, after: str, hosts: Sequence[str] = HOSTS) -> None:
-        if (wrong := self.read(hosts=hosts)) is None:
+    def wrong(self) -> list[Any] | None:
+        """The first few of those, for the record."""
+        return None if (wrong := self.read()) is None else list(wrong.items())[:5]
+
+    def testify(self, promise: str, after: str, case: str = "probes") -> None:
+        if (wrong := self.read()) is None:
             why = (self.shown() or {}).get("why_unavailable")
             self.pen.probe("S9", False, f"after {after}, {self.name} does not serve: {why}")
         else:
             self.pen.probe(promise, not wrong, f"after {after}, {len(wrong)} of {len(self.reads)} "
-                           f"reads of {self.name} are wrong: {list(wrong.items())[:2]}")
+                           f"reads of {self.name} are wrong: {list(wrong.items())[:2]}", case)
 
     def purge_must_name(self, host: str, folders: Sequence[str], what: str) -> None:
         """A purge may fail, or name the host. It may not pass over a secret in these folders."""
@@ -89,3 +100,11 @@ class Witness:
         left = self.files_with(self.secret, *folders)
         self.pen.probe("P10", code != 0 or not left or host in str(printed),
                        f"{what}. A deleted value is in {left}, and `db purge` says {printed}")
+
+
+@contextlib.contextmanager
+def witnessing(operator: Operator, chance: random.Random, rows: int = 300) -> Iterator[Witness]:
+    """One that is dropped afterwards."""
+    witness = Witness(operator, rows)
+    yield witness
+    operator.drop(chance, witness.name)

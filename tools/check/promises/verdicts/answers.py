@@ -59,9 +59,8 @@ def histories(hearing: Hearing) -> None:
         histories.items(), findings
     ):
         if finding == "too hard":
-            hearing.checked(
-                "W2", "operations in cells that were too hard to decide", len(ops)
-            )
+            hearing.undecided(" ".join({"W5", *" ".join(map(kinds_of, ops)).split()}),
+                              f"{db}, cell {cell}: {len(ops)} operations have too many orders")
             continue
         for op in ops:
             hearing.checked(
@@ -136,24 +135,29 @@ def expiry(hearing: Hearing) -> None:
                 f" {hearing.at(life['t0'])} ({life['out']})"
             ),
         )
+        extra_s = hearing.extra_life_s(life["t0"], life["t1"])
         for look in looks[life["db"], life["key"]] if life["out"] != "lost" else ():
             wrong_clock = hearing.faults_during(life["t0"], look["t1"], "wrong clock")
             promises = "W7" + " W20" * bool(wrong_clock)
+            end = life["t1"] + life["seconds"] + EXPIRY_SLACK_S + extra_s
+            if look["t0"] > end:
+                hearing.checked("W27", "late looks" + " past a wrong clock" * bool(wrong_clock))
             hearing.checked(promises, "looks at expiring keys")
             if look["reply"] and (gone or life["out"] == "refused"):
                 hearing.broken(
                     promises, f"{about}, was absent, and is there at {hearing.at(look['t0'])}"
                 )
-            elif look["reply"] and look["t0"] > life["t1"] + life[
-                "seconds"
-            ] + EXPIRY_SLACK_S + 60 * bool(wrong_clock):
+            elif look["reply"] and look["t0"] > end:
                 hearing.broken(
-                    promises,
+                    promises + " W27",
                     (
                         f"{about}, answered at {hearing.at(life['t1'])}, and is still there at"
                         f" {hearing.at(look['t0'])}"
                     ),
                 )
+            elif look["reply"] and look["t0"] > end - extra_s:
+                hearing.undecided("W7 W27", f"{about}, perhaps while nothing decided between two "
+                                  f"clocks, and is still there at {hearing.at(look['t0'])}")
             elif (
                 not look["reply"]
                 and life["out"] == "ok"
@@ -161,10 +165,6 @@ def expiry(hearing: Hearing) -> None:
             ):
                 hearing.broken(promises, f"{about}, and is gone at {hearing.at(look['t1'])}")
             gone = gone or not look["reply"]
-            if wrong_clock and not hearing.faults_during(life["t0"], life["t1"], "wrong clock"):
-                hearing.checked("W27", "looks at keys from before a clock went wrong")
-                if look["reply"] and look["t0"] > life["t1"] + life["seconds"] + EXPIRY_SLACK_S:
-                    hearing.broken("W27", f"{about}, and is there at {hearing.at(look['t0'])}")
 
 
 def messages(hearing: Hearing) -> None:

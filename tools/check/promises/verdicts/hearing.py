@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from ..record import Event, Record
+from ..wire import HOSTS
 
 EXPIRY_SLACK_S = 0.2  # How exact expiry is.
 
@@ -33,14 +34,27 @@ class Hearing:
         self.counts: dict[str, collections.Counter[str]] = collections.defaultdict(
             collections.Counter)
         self.evidence: dict[str, list[str]] = collections.defaultdict(list)
+        self.doubts: dict[str, list[str]] = collections.defaultdict(list)
 
     def checked(self, promises: str, what: str, n: int = 1) -> None:
+        """`what` is a case of the saved list. Figures may follow it, after a comma."""
         for promise in promises.split():
             self.counts[promise][what] += n
 
     def broken(self, promises: str, evidence: str) -> None:
         for promise in promises.split():
             self.evidence[promise].append(evidence)
+
+    def undecided(self, promises: str, why: str) -> None:
+        for promise in promises.split():
+            self.doubts[promise].append(why)
+
+    def late(self, promises: str, begin: float, end: float, evidence: str) -> None:
+        """The promises about time end when hosts are short of CPU."""
+        if self.starved(begin, end):
+            self.undecided(promises, evidence + ", on a machine that was short of CPU")
+        else:
+            self.broken(promises, evidence)
 
     def at(self, moment: float) -> str:
         return f"{moment - self.began:.2f} s"
@@ -53,7 +67,6 @@ class Hearing:
         ]
 
     def starved(self, begin: float, end: float) -> bool:
-        """The promises about time end when hosts are short of CPU."""
         return bool(
             sum(
                 lag["seconds"]
@@ -66,15 +79,17 @@ class Hearing:
     def deadline_s(self, db: str) -> float:
         return 1.05 * float(self.intervals[db]) + 5
 
-    def excused_until(self, db: str, moment: float) -> float:
-        """When the database's catch-up ends that follows the last fault before this moment."""
-        ends = [fault["t"] for fault in self.events["fault"] if fault["t0"] <= moment]
-        returned = (
-            next((one["t"] for one in self.events["serving"] if one["t"] >= max(ends)), math.inf)
-            if ends
-            else 0
-        )
-        return float(returned + 0.6 * self.intervals[db] + 5)
+    def all_serving_after(self, moment: float) -> float:
+        return next((one["t"] for one in self.events["serving"] if one["t"] >= moment), math.inf)
+
+    def extra_life_s(self, begin: float, end: float) -> float:
+        """For a time to live that began then. It may be a minute too long if nothing decides
+        between two clocks, which takes a wrong one and a fault that hides the others."""
+        hiding = (fault["t0"] <= end and begin <= self.all_serving_after(fault["t"])
+                  for fault in self.events["fault"]
+                  if fault["links"] or (set(fault["nodes"]) & set(HOSTS)
+                                        and fault["kind"] != "full disk"))
+        return 60 if self.faults_during(begin, end, "wrong clock") and any(hiding) else 0
 
     def database_ids(self) -> dict[str, str]:
         """A run file's name begins with its database's id, which is the one that most of that
@@ -85,4 +100,5 @@ class Hearing:
             prefixes[databases.get(sighting["id"])].update(
                 re.findall("/files/([0-9a-f]{16})", sighting["path"])
             )
-        return {db: seen.most_common(1)[0][0] for db, seen in prefixes.items() if db and seen}
+        return {db: seen.most_common(1)[0][0] for db, seen in prefixes.items() if db and seen} | {
+            witness["db"]: witness["id"] for witness in self.events["witness"]}

@@ -4,6 +4,7 @@ import re
 
 from ..record import Event
 from .hearing import EXPIRY_SLACK_S, Hearing, grouped
+from .outages import Outages
 
 CLOCK_SLACK_S = 0.1  # How far a database's time may be from a backup's clock.
 
@@ -55,22 +56,23 @@ class Claims:
 
 
 def purging(hearing: Hearing) -> None:
-    events, claims = hearing.events, Claims(hearing)
+    events, claims, outages = hearing.events, Claims(hearing), Outages(hearing)
     markers = {one["id"]: one for one in events["marker"]}
     sightings = [(one, markers[one["id"]]) for one in events["sighting"] if one["id"] in markers]
     for marker in markers.values():
         if marker["way"] == "expiry":
-            marker["deleted"] += EXPIRY_SLACK_S + 60 * bool(
-                hearing.faults_during(marker["written"], marker["t"], "wrong clock"))
+            marker["deleted"] += EXPIRY_SLACK_S + hearing.extra_life_s(
+                marker["written"], marker["t"])
     for sighting, marker in sightings:
         if not claims.may_be_in_a_copy(sighting, marker):
-            judge_sighting(hearing, claims, sighting, marker)
+            judge_sighting(hearing, claims, outages, sighting, marker)
     for window in events["steadfast"]:
         steadfast(hearing, window, [pair for pair in sightings if pair[0]["node"] != window["but"]])
-    count_markers(hearing, claims, [markers[name] for name in {one["id"] for _, one in sightings}])
+    count_markers(hearing, claims, outages, sightings)
 
 
-def judge_sighting(hearing: Hearing, claims: Claims, sighting: Event, marker: Event) -> None:
+def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting: Event,
+                   marker: Event) -> None:
     db, deleted, last = marker["db"], marker["deleted"] or math.inf, sighting["last"]
     about = (f"{marker['what']} of {db}, removed by {marker['way']} at"
              f" {hearing.at(marker['deleted'] or marker['t'])}, is in {sighting['path']} at"
@@ -85,9 +87,9 @@ def judge_sighting(hearing: Hearing, claims: Claims, sighting: Event, marker: Ev
             f"{about}, though at {hearing.at(claim['t'])} `{claim.get('source', 'db drop')}`"
             f" said {said}"))
     due = min([deleted] + [one["t0"] for one in claims.drops[db]]) + hearing.deadline_s(db)
-    if last > due and last > (excuse := hearing.excused_until(db, last)):
-        hearing.broken(("B9 P1" if due > excuse else "B9 P2") + kind_of(marker),
-                       f"{about}, though it was due by {hearing.at(max(due, excuse))}")
+    if last > (deadline := outages.deadline(db, sighting["node"], due, sighting["first"])):
+        hearing.broken(("B9 P1" if deadline == due else "B9 P2") + kind_of(marker),
+                       f"{about}, though it was due by {hearing.at(deadline)}")
 
 
 def steadfast(hearing: Hearing, window: Event, sightings: list[tuple[Event, Event]]) -> None:
@@ -97,29 +99,30 @@ def steadfast(hearing: Hearing, window: Event, sightings: list[tuple[Event, Even
         due = max((marker["deleted"] or math.inf) + hearing.deadline_s(db),
                   window["t0"] + 0.6 * hearing.intervals[db] + 5)
         if last > due >= sighting["first"]:
-            hearing.broken("B9 P1" + kind_of(marker), (
+            hearing.broken(window["promises"] + kind_of(marker), (
                 f"while {window['what']}, {marker['what']} of {db} is in {sighting['path']} at "
                 f"{hearing.at(last)}, though it was due by {hearing.at(due)}"))
         elif window["t0"] < sighting["last"] and due < window["t"]:
-            hearing.checked("P1", "sightings that ended in time while a fault lasted")
+            hearing.checked(window["promises"], "deadlines while a fault lasted")
 
 
-def count_markers(hearing: Hearing, claims: Claims, seen: list[Event]) -> None:
+def count_markers(hearing: Hearing, claims: Claims, outages: Outages,
+                  seen: list[tuple[Event, Event]]) -> None:
     """A marker tests a promise only if it was once on a disk, and the promise came to cover it."""
-    what = "markers that had been seen on disk"
+    what = "markers"
     watched_until = max((one["t0"] for one in hearing.events["sweep"]), default=0)
     latest: dict[tuple[str, str], float] = {}
     for claim in hearing.events["claim"]:
         key = "P4" if claim["source"] == "db purge" else "P3", claim["db"]
         latest[key] = max(latest.get(key, 0), claim["through"])
-    for marker in seen:
+    for marker, node in {one["id"]: (one, sighting["node"]) for sighting, one in seen}.values():
         db, deleted = marker["db"], marker["deleted"] or math.inf
         for promise in ("P3", "P4"):
             if deleted < latest.get((promise, db), 0):
                 hearing.checked(promise, what)
         if claims.drops[db]:
             hearing.checked("P5 P6", what)
-        due, excuse = deleted + hearing.deadline_s(db), hearing.excused_until(db, watched_until)
-        if max(due, excuse) < watched_until:
-            hearing.checked(("B9 P1" if due > excuse else "B9 P2") + kind_of(marker), what)
+        due = deleted + hearing.deadline_s(db)
+        if (deadline := outages.deadline(db, node, due, due)) < watched_until:
+            hearing.checked(("B9 P1" if deadline == due else "B9 P2") + kind_of(marker), what)
     hearing.checked("P3", "claims", len(hearing.events["claim"]))

@@ -4,18 +4,18 @@ import math
 import os
 
 from .hearing import Hearing, brief
+from .outages import Outages, host_of
 
 
 def rewrites(hearing: Hearing) -> None:
     names = {prefix: db for db, prefix in hearing.database_ids().items()}
-    for witness in hearing.events["witness"]:
-        names[witness["id"]], hearing.intervals[witness["db"]] = witness["db"], witness["interval"]
+    hearing.intervals |= {one["db"]: one["interval"] for one in hearing.events["witness"]}
+    outages = Outages(hearing)
     for file in hearing.events["run file"]:
         db = names.get(os.path.basename(file["path"])[:16], "a copy")
-        hearing.checked("B4 W6", "run files watched")
-        if file["last"] > file["first"] + hearing.deadline_s(db) and file[
-            "last"
-        ] > hearing.excused_until(db, file["last"]):
+        hearing.checked("B4", "run files watched")
+        due = file["first"] + hearing.deadline_s(db)
+        if file["last"] > outages.deadline(db, host_of(file), due, file["first"]):
             hearing.broken(
                 "B4 B5",
                 (
@@ -66,7 +66,7 @@ def schedule(hearing: Hearing) -> None:
         waste = sum(max(0, 1 - length / interval) for _, _, length in settled) / max(
             1, len(settled)
         )
-        hearing.checked("B7", f"rewrites {after}, with {waste:.2%} wasted", len(settled))
+        hearing.checked("B7", f"idle rewrites, {after}, with {waste:.2%} wasted", len(settled))
         if waste >= 0.02:
             hearing.broken("B7", f"{after}, settled rewrites waste {waste:.2%}")
         # A rewrite may be late, so each database is judged by its best.
@@ -81,7 +81,7 @@ def schedule(hearing: Hearing) -> None:
             )
             for db, phase in watch["phases"].items()
         }
-        hearing.checked("B8 B12 B13", f"idle databases on their phases {after}", len(off))
+        hearing.checked("B8 B12 B13", f"idle databases on their phases, {after}", len(off))
         if astray := {db: round(share, 3) for db, share in off.items() if share > 0.05}:
             hearing.broken(
                 "B8 B12 B13",

@@ -1,12 +1,11 @@
 """Whether service went on, or came back in time, and whether the drills' own probes passed."""
 import math
-import re
 
 from ..record import Event
 from .hearing import Hearing, brief
 
-# "About" is taken to allow half as much again.
-FAILOVER_S = {"S1": 0.75, "S2": 1.5, "S19": 4.5, "S3": 7.5}
+FAILOVER_S = {"S1": 0.5, "S2": 1.5, "S19": 4.5, "S3": 5}
+PAUSE_S = 0.2
 
 
 def outlived_its_host(hearing: Hearing, request: Event) -> bool:
@@ -17,23 +16,30 @@ def outlived_its_host(hearing: Hearing, request: Event) -> bool:
                and op["t0"] < max(stops, default=0) for op in hearing.events["op"])
 
 
+def failover(hearing: Hearing, one: Event) -> None:
+    """The waits are the least that they can have been. They may have been `unsure_s` longer."""
+    promise = one["promise"]
+    longest = max(math.inf if wait is None else wait for wait in one["seconds"].values())
+    about = f"{one['host']} failed at {hearing.at(one['t0'])}, and writes waited {longest:.2f} s"
+    if longest > FAILOVER_S[promise]:
+        hearing.late(promise, one["t0"], one["t"], about)
+    elif longest + one["unsure_s"] > FAILOVER_S[promise]:
+        hearing.undecided(promise, f"{about}, or up to {one['unsure_s']:.2f} s more")
+    else:
+        hearing.checked(promise, f"timed faults, of {longest:.2f} s")
+
+
 def service(hearing: Hearing) -> None:
     for one in hearing.events["failover"]:
-        if (
-            max(seconds or math.inf for seconds in [*one["seconds"].values(), 1e-9])
-            <= FAILOVER_S[one["promise"]]
-        ):
-            hearing.checked(
-                one["promise"], f"times, the last in {max([0, *one['seconds'].values()]):.2f} s"
-            )
-        elif not hearing.starved(one["t0"], one["t"]):
-            hearing.broken(
-                one["promise"],
-                (
-                    f"{one['host']} failed at {hearing.at(one['t0'])}, and writes waited"
-                    f" {one['seconds']}"
-                ),
-            )
+        if one["seconds"]:
+            failover(hearing, one)
+    for one in hearing.events["pause"]:
+        if (seconds := one["t1"] - one["t0"]) > PAUSE_S or one["out"] != "ok":
+            hearing.late("S5", one["t0"], one["t1"], (
+                f"during {one['what']}, a write to {one['db']} at {hearing.at(one['t0'])} got"
+                f" {one['reply']} after {seconds:.2f} s"))
+        else:
+            hearing.checked("S5", f"pauses in {one['what']}")
     for window in hearing.events["harmless"]:
         requests = [
             one
@@ -45,9 +51,11 @@ def service(hearing: Hearing) -> None:
         ]
         if not (failed := [one for one in requests if one["out"] != "ok"]):
             hearing.checked(window["promise"], "requests", len(requests))
-        elif not hearing.starved(window["t0"], window["t"]):
-            hearing.broken(
+        else:
+            hearing.late(
                 window["promise"],
+                failed[0]["t0"],
+                failed[-1]["t1"],
                 (
                     f"during {window['what']} from {hearing.at(window['t0'])}, {len(failed)} of"
                     f" {len(requests)} requests failed, the first at"
@@ -78,7 +86,7 @@ def service(hearing: Hearing) -> None:
 
 def rest(hearing: Hearing) -> None:
     for one in hearing.events["probe"]:
-        hearing.checked(one["promise"], "probes")
+        hearing.checked(one["promise"], one["case"])
         if not one["ok"]:
             hearing.broken(
                 one["promise"], f"at {hearing.at(one['t'])}: {brief(one['what'], 900)}"
@@ -93,7 +101,7 @@ def rest(hearing: Hearing) -> None:
                 ),
             )
     for one in hearing.events["command"]:
-        if one["code"] not in (0, 1, None):
+        if one["code"] not in (0, 1, None) and not (one["code"] == 2 and one["slip"]):
             hearing.broken(
                 "S12",
                 f"`neap {' '.join(one['words'])}` ended with {one['code']}: {one['said']}",
@@ -101,26 +109,13 @@ def rest(hearing: Hearing) -> None:
     hearing.checked("S12", "commands", len(hearing.events["command"]))
     for fault in hearing.events["fault"]:
         hearing.checked("B1 S12", "faults")
-        hearing.checked(
-            "W1" * ("power" in fault["kind"])
-            + " B2 B5" * bool(re.search("worker|pool", fault["kind"])),
-            "faults",
-        )
-        hearing.checked(
-            "W8" * bool(re.search("flipped|damaged", fault["kind"]))
-            + " W22" * bool(re.search("disk (emptied|rolled)", fault["kind"]))
-            + " S8" * ("full" in fault["kind"])
-            + " W20" * ("clock" in fault["kind"])
-            + " W26" * (fault["kind"] == "machine paused"),
-            "faults",
-        )
+        if "mid-job" in fault["kind"]:
+            hearing.checked("B1 B2", "faults amid jobs")
     for one in hearing.events["count"]:
         if one["what"].startswith("reads at desks"):
             hearing.checked("W17", one["what"], one["n"])
-    for wrong in hearing.evidence.get("B3", []):
+        if one["what"].startswith("unsynced"):
+            hearing.checked("W1", one["what"], one["n"])
+    for wrong in hearing.evidence["B1"] + hearing.evidence["B3"]:
         hearing.broken("W8" * ("garbled" in wrong), wrong)
-    if hearing.evidence.get("B1") or hearing.evidence.get(
-        "B3"
-    ):  # These rest on the same histories.
-        for promise in ("B1", "B2", "W1", "W8", "W22", "W26"):
-            hearing.counts.pop(promise, None)
+        hearing.undecided("B1 B2 W1 W8 W22 W26", "its fault may be why " + wrong)

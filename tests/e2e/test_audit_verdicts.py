@@ -1,0 +1,129 @@
+"""The audit's judge, on records that are doctored to lie just past each promise."""
+
+import pytest
+
+from audit_records import INTERVAL_S, event, hear, verdict
+from tools.check.promises import judge, order, saved_list
+
+DELETED = 10
+DUE = DELETED + 1.05 * INTERVAL_S + 5
+CATCH_UP_S = 0.6 * INTERVAL_S + 5
+
+
+def fault(kind, *nodes, t0=1, t=2, links=()):
+    return event("fault", t, kind=kind, nodes=nodes, t0=t0, links=links)
+
+
+def failover(promise, seconds, unsure_s=0):
+    return event("failover", 9, promise=promise, host="host-0", t0=1, unsure_s=unsure_s,
+                 seconds={"a": 0.1, "b": seconds})
+
+
+def op(n, cell, command, reply):
+    return event("op", n, db="a", cell=cell, conn="c", host="host-0", family=0, n=n, t0=n,
+                 t1=n + 0.5, form="plain", cmds=[command], out="ok", reply=reply)
+
+
+def marker_seen_until(last):
+    """On host-0, in a database that is on the first three hosts."""
+    path = "host-{}a/neap/files/0123456789abcdef-{}".format
+    return [event("marker", DELETED, db="a", id="m", what="a value", way="DEL", written=9,
+                  deleted=DELETED),
+            event("sighting", last, id="m", node="host-0", first=9, last=last, path=path(0, 0)),
+            *(event("run file", at + 10, path=path(host, at), first=at, last=at + 10)
+              for host in range(3) for at in range(0, 90, 10)),
+            *(event("tick", at, db="a", t0=at, t1=at, out="ok", reply=at) for at in range(1, 90)),
+            event("sweep", 90, t0=90), event("serving", 80)]
+
+
+@pytest.mark.parametrize("promise, kind", [
+    ("W8", "bits flipped in run files"), ("W22", "disk emptied"), ("W26", "machine paused"),
+    ("S8", "full disk"), ("W20", "wrong clock"), ("W1", "power loss"), ("B5", "pool killed")])
+def test_a_fault_alone_checks_nothing(promise, kind):
+    assert verdict(promise, fault(kind, "host-0")) == "unchecked"
+
+
+def test_one_history_that_cannot_be_decided_leaves_its_promises_unchecked(monkeypatch):
+    ops = [op(1, "short", ["SET", "k", "v"], "OK"),
+           *(op(n, "long", ["SET", "k", str(n)], "OK") for n in range(2, 12))]
+    assert verdict("W2", *ops) == "held"
+    monkeypatch.setattr(order, "MOST_STEPS", 5)
+    assert verdict("W2", *ops) == "unchecked"
+
+
+def test_a_promise_is_not_held_beside_an_open_bug_or_a_part_that_is_left_to_tests():
+    write = op(1, "cell", ["SET", "k", "v"], "OK")
+    assert verdict("W2", write, open_bugs=["12.61"]) == "open bug"
+    assert verdict("W2", write, op(2, "cell", ["GET", "k"], None), open_bugs=["12.61"]) == "BROKEN"
+    assert verdict("S1", failover("S1", 0.4)) == "in part"
+    assert verdict("B6") == "unchecked"
+
+
+def test_every_case_must_be_exercised_by_one_of_the_trials():
+    trials = [hear(event("observation", case=case, facts=dict(struck=True, wrong=[])))
+              for case in ("reads after a disk was emptied", "reads after a disk went back")]
+    promise = saved_list.promises()["W22"]
+    assert judge.verdict("W22", promise, trials[:1], set())[0] == "unchecked"
+    assert judge.verdict("W22", promise, trials, set())[0] == "held"
+
+
+@pytest.mark.parametrize("promise, figure", [("S1", 0.5), ("S2", 1.5), ("S3", 5), ("S19", 4.5)])
+def test_a_failover_is_judged_by_the_promised_figure(promise, figure):
+    late = failover(promise, figure + 0.01)
+    assert verdict(promise, failover(promise, figure)) in ("held", "in part")
+    assert verdict(promise, late) == verdict(promise, failover(promise, None)) == "BROKEN"
+    in_time, lag = failover(promise, 0.2), event("lag", 3, t0=2, seconds=1)
+    assert verdict(promise, in_time, late, lag) == "unchecked"
+    assert verdict(promise, in_time, failover(promise, figure, unsure_s=0.1)) == "unchecked"
+
+
+def test_so_is_the_pause_in_a_handover():
+    def pause(seconds):
+        return event("pause", db="a", what="SIGTERM", t0=0, t1=seconds, out="ok", reply="OK")
+
+    assert hear(pause(0.2)).counts["S5"] == {"pauses in SIGTERM": 1}
+    assert verdict("S5", pause(0.21)) == "BROKEN"
+
+
+def test_a_key_may_outlive_its_end_only_if_nothing_could_decide_as_its_life_began():
+    def alive_at(moment, *faults):
+        life = event("life", db="a", key="k", seconds=1, t0=10, t1=10, out="ok")
+        look = event("look", db="a", key="k", t0=moment, t1=moment, reply=1)
+        return verdict("W7", life, look, *faults)
+
+    clock, kill = fault("wrong clock", "clock", t0=9, t=12), fault("kill -9", "host-1", t0=9, t=12)
+    assert alive_at(11.1, clock) == "held"
+    assert alive_at(11.3, clock) == "BROKEN"
+    assert alive_at(11.3, clock | dict(t0=10.5), kill) == "BROKEN"
+    assert alive_at(11.3, clock, kill) == "unchecked"
+    assert alive_at(71.3, clock, kill) == "BROKEN"
+
+
+@pytest.mark.parametrize("other", [
+    fault("kill -9", "host-4"), fault("etcd killed", "etcd-0", "etcd-1", "etcd-2"),
+    fault("wrong clock", "clock"), fault("kill -9", "worker-0"), fault("greedy tenant", "host-0"),
+    fault("two-way cut", "host-0", links=[["host-0", "host-4"]])], ids=lambda one: one["kind"])
+def test_a_fault_that_is_no_outage_of_a_database_puts_off_no_deadline(other):
+    other = other | dict(t0=DUE - 2, t=DUE - 1)
+    assert hear(other, *marker_seen_until(DUE - 0.1)).counts["P1"] == {"markers": 1}
+    assert verdict("P1", other, *marker_seen_until(DUE + 0.1)) == "BROKEN"
+    old = event("run file", path="host-0a/neap/files/0123456789abcdef-x", first=DELETED,
+                last=DUE + 0.1)
+    assert verdict("B4", other, old, *marker_seen_until(DELETED)) == "BROKEN"
+
+
+@pytest.mark.parametrize("outage", [
+    fault("kill -9", "host-0"), fault("pool killed", "worker-0", "worker-1"),
+    fault("two-way cut", "host-1", links=[["host-1", "host-2"]])], ids=lambda one: one["kind"])
+def test_an_outage_puts_it_off_until_that_database_has_caught_up(outage):
+    outage, caught_up = outage | dict(t0=DUE - 2, t=DUE - 1), DUE - 1 + CATCH_UP_S
+    assert verdict("P2", outage, *marker_seen_until(caught_up - 0.1)) == "held"
+    assert verdict("P2", outage, *marker_seen_until(caught_up + 0.1)) == "BROKEN"
+    too_late = outage | dict(t0=DUE + 1, t=DUE + 2)
+    assert verdict("P1", too_late, *marker_seen_until(DUE + 3)) == "BROKEN"
+
+
+def test_a_slow_backup_puts_off_none():
+    window = event("steadfast", 60, what="a is backed up", but=None, promises="B9 P1 C8", t0=5)
+    assert verdict("C8", window, *marker_seen_until(DUE - 0.1)) == "in part"
+    assert verdict("C8", window, *marker_seen_until(DUE + 0.1)) == "BROKEN"
