@@ -52,6 +52,8 @@ SAMPLES = {
     "a refused SELECT": REFUSED,
     "a refused AUTH": REFUSED,
     "a refused EXEC": REFUSED,
+    "a closed client's write held up": (dict(forwarded=True, newer="OK", left=["newer"]),
+                                        dict(left=["old"])),
     "commands at a quota": (dict(growth=ERROR, rest=[0, 120, 1, "1", "2", ["jobs", "3"]]),
                             dict(growth="OK"), dict(rest=[0, 120, 1, "1", ERROR, ["jobs", "2"]])),
     "SENTINEL about another": (dict(other="hot", masters=[["name", "own"]], address=None),

@@ -163,13 +163,18 @@ class Levers:
                 yield
 
     @contextlib.contextmanager
-    def delayed(self, node: str, seconds: float, chance: random.Random) -> Iterator[None]:
-        """What it sends to other nodes, what it gets from them, or both. One node at a time."""
-        way, ends = chance.choice((("from", [0]), ("to", [1]), ("from and to", [0, 1])))
-        links = [link for link in both_ways([node], NODES) if link.index(node) in ends]
-        with self.fault("messages delayed", ["network"], f"{way} {node} by {seconds} s",
-                        links=links) as free, self.fleet.delay(links if free else [], seconds):
-            yield
+    def slow_links(self, links: list[tuple[str, str]], seconds: float) -> Iterator[None]:
+        """One such fault at a time."""
+        detail = f"{len(links)} links, such as {links[0]}, by {seconds} s"
+        with self.fault("messages delayed", ["network"], detail, links=links) as free:
+            with self.fleet.delay(links if free else [], seconds):
+                yield
+
+    def delayed(self, node: str, seconds: float, chance: random.Random) -> Fault:
+        """What it sends to other nodes, what it gets from them, or both."""
+        ends = chance.choice(([0], [1], [0, 1]))
+        return self.slow_links(
+            [link for link in both_ways([node], NODES) if link.index(node) in ends], seconds)
 
     @contextlib.contextmanager
     def ailing(

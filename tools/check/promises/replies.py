@@ -107,13 +107,49 @@ class Replies(Drills):
             self.pen.observe("SCAN beside a writer", still=sorted(still), scanned=scanned)
 
     def store_the_time(self, chance: random.Random) -> None:
+        """While delays on the primary's links begin and end."""
         script = ("local t = redis.call('TIME') redis.call('SET', 'time', t[1] .. ' ' .. t[2]) "
                   "return t")
+        stop, writes = threading.Event(), []
+
+        def write(roamer: wire.Roamer) -> None:
+            while not stop.wait(0.002):
+                writes.append(roamer.ask("EVAL", script, 0))
+
         with witnessing(self.trial.operator, chance) as witness:
-            roamer = wire.Roamer(witness.name, chance=chance, stay=5)
-            self.pen.observe("writes that tell the time",
-                             writes=[roamer.ask("EVAL", script, 0) for _ in range(200)])
+            roamer = wire.Roamer(witness.name, hosts=[host := witness.shown()["primary"]])
+            writer = self.trial.thread(write, roamer)
+            for seconds in (0.03, 0.15, 0.3):
+                with self.levers.delayed(host, seconds, chance):
+                    time.sleep(1)
+                time.sleep(1)
+            stop.set()
+            writer.join()
             roamer.leave()
+            self.pen.observe("writes that tell the time", writes=writes)
+
+    def give_up_on_a_write_that_is_held_up(self, chance: random.Random) -> None:
+        """The client closes, and writes the key again at the primary. The first write waits for
+        paused backups, or for a slow link from the host that forwards it."""
+        for forwarded in (False, True):
+            with witnessing(self.trial.operator, chance) as witness:
+                primary = (shown := witness.shown())["primary"]
+                host = witness.stranger(chance) if forwarded else primary
+                fault = (self.levers.slow_links([(host, primary)], 0.4) if forwarded else
+                         self.levers.paused([one for one in shown["in_sync"] if one != primary]))
+                with link_to(host, witness) as first, link_to(primary, witness) as second:
+                    first.call("SET", "k", "oldest")
+                    with fault:
+                        first.send(["SET", "k", "old", *["EX", 1000] * (not forwarded)])
+                        time.sleep(0.6)
+                        first.close()
+                        second.send(["SET", "k", "newer"])
+                        time.sleep(2)
+                    newer = last_words(second)
+                time.sleep(2)
+                self.pen.observe("a closed client's write held up", forwarded=forwarded,
+                                 newer=newer, left=wire.Roamer(witness.name).insist([["GET", "k"]]))
+            self.trial.settle(verify=False)
 
     def take_cursors_elsewhere(self, chance: random.Random) -> None:
         """Each page is asked of another host, and all hosts restart after the first."""

@@ -99,6 +99,10 @@ def nothing_went_astray(reply: Any, astray: list[int] | None) -> bool | None:
     return astray == [0] if refused and astray else None
 
 
+def newer_write_stays(forwarded: bool, newer: Any, left: list[Any] | None) -> bool | None:
+    return left == ["newer"] if newer == "OK" and left else None
+
+
 def only_growth_is_refused(growth: Any, rest: list[Any]) -> bool:
     return bool(error(growth)) and rest == [0, 120, 1, "1", "2", ["jobs", "3"]]
 
@@ -131,6 +135,7 @@ RULES = {
     "a refused SELECT": Rule("W38", nothing_went_astray),
     "a refused AUTH": Rule("W38", nothing_went_astray),
     "a refused EXEC": Rule("W38", nothing_went_astray),
+    "a closed client's write held up": Rule("W39", newer_write_stays),
     "commands at a quota": Rule("W42", only_growth_is_refused),
     "SENTINEL about another": Rule("T1", shows_nothing_of),
     # These figures are the timers' own, so the close is timed to the nearest second.
