@@ -24,7 +24,7 @@ def op(n, cell, command, reply):
                  t1=n + 0.5, form="plain", cmds=[command], out="ok", reply=reply)
 
 
-def marker_seen_until(last):
+def marker_seen_until(last, missed_s=0.05):
     """On host-0, in a database that is on the first three hosts."""
     path = "host-{}a/neap/files/0123456789abcdef-{}".format
     return [event("marker", DELETED, db="a", id="m", what="a value", way="DEL", written=9,
@@ -33,7 +33,8 @@ def marker_seen_until(last):
             *(event("run file", at + 10, path=path(host, at), first=at, last=at + 10)
               for host in range(3) for at in range(0, 90, 10)),
             *(event("tick", at, db="a", t0=at, t1=at, out="ok", reply=at) for at in range(1, 90)),
-            event("sweep", 90, t0=90), event("serving", 80)]
+            event("sweep", last + missed_s, t0=last + 0.01), event("sweep", 90, t0=90),
+            event("serving", 80)]
 
 
 @pytest.mark.parametrize("promise, kind", [
@@ -123,7 +124,12 @@ def test_an_outage_puts_it_off_until_that_database_has_caught_up(outage):
     assert verdict("P1", too_late, *marker_seen_until(DUE + 3)) == "BROKEN"
 
 
-def test_a_slow_backup_puts_off_none():
+def test_a_deadline_that_falls_between_two_searches_is_undecided():
+    assert not hear(*marker_seen_until(DUE - 1, missed_s=0.9)).doubts["B9"]
+    assert verdict("B9", *marker_seen_until(DUE - 1, missed_s=1.1)) == "unchecked"
+
+
+def test_a_slow_backup_puts_off_no_deadline():
     window = event("steadfast", 60, what="a is backed up", but=None, promises="B9 P1 C8", t0=5)
     assert verdict("C8", window, *marker_seen_until(DUE - 0.1)) == "in part"
     assert verdict("C8", window, *marker_seen_until(DUE + 0.1)) == "BROKEN"

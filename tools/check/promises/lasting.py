@@ -42,6 +42,7 @@ class Lasting(Drills):
         disks = self.fleet.disks[host]
         disk = next((one for one in disks if witness.files_with(witness.secret, one)), disks[0])
         calls, part = WRITE | SYNC | SYNC_FOLDER | READ, chance.choice(("", "/files"))
+        hits = self.fleet.knobs[host].hits()
         with self.levers.ailing("stalled disk", host, disk, calls, STALL, part=part):
             with self._deadlines_hold(what := f"{host}'s disk{part} is stuck", host):
                 time.sleep(FAILOVER_S + 3)
@@ -49,9 +50,10 @@ class Lasting(Drills):
                                f"{what}, and a database that is only read serves")
                 failing = [db for db in DATABASES if wire.error(try_write(db, others, 3))]
                 self.pen.probe("S19", not failing, f"{what}, and these take no writes: {failing}")
-            findings = (self.fleet.neap("doctor")[1] or {}).get("findings", [])
-            self.pen.probe("S11", any(host in one["names"] for one in findings),
-                           f"{what}, and `doctor` finds {findings}")
+            if self.fleet.knobs[host].hits() > hits:  # Or no call has met the fault.
+                findings = (self.fleet.neap("doctor")[1] or {}).get("findings", [])
+                self.pen.probe("S11", any(host in one["names"] for one in findings),
+                               f"{what}, and `doctor` finds {findings}", "a stuck disk")
         self.trial.operator.drop(chance, witness.name)
 
     def fail_one_disk_of_two_now_and_then(self, chance: random.Random) -> None:

@@ -1,4 +1,5 @@
 """What every check shares: the record, what it says of faults and deadlines, and the findings."""
+import bisect
 import collections
 import math
 import re
@@ -55,6 +56,15 @@ class Hearing:
             self.undecided(promises, evidence + ", on a machine that was short of CPU")
         else:
             self.broken(promises, evidence)
+
+    def hold_to(self, deadline: float, promises: str, last_seen: float, about: str) -> None:
+        """Something on a disk has gone in time only if a search had missed it by then."""
+        sweeps = self.events["sweep"]
+        missed = bisect.bisect(sweeps, last_seen, key=lambda sweep: float(sweep["t0"]))
+        if last_seen > deadline:
+            self.broken(promises, f"{about}, though it was due by {self.at(deadline)}")
+        elif missed < len(sweeps) and sweeps[missed]["t"] > deadline:
+            self.undecided(promises, f"{about}, and came due before the next search had ended")
 
     def at(self, moment: float) -> str:
         return f"{moment - self.began:.2f} s"

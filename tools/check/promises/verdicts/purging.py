@@ -63,12 +63,12 @@ def purging(hearing: Hearing) -> None:
         if marker["way"] == "expiry":
             marker["deleted"] += EXPIRY_SLACK_S + hearing.extra_life_s(
                 marker["written"], marker["t"])
-    for sighting, marker in sightings:
-        if not claims.may_be_in_a_copy(sighting, marker):
-            judge_sighting(hearing, claims, outages, sighting, marker)
+    own = [pair for pair in sightings if not claims.may_be_in_a_copy(*pair)]
+    for sighting, marker in own:
+        judge_sighting(hearing, claims, outages, sighting, marker)
     for window in events["steadfast"]:
         steadfast(hearing, window, [pair for pair in sightings if pair[0]["node"] != window["but"]])
-    count_markers(hearing, claims, outages, sightings)
+    count_markers(hearing, claims, outages, own)
 
 
 def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting: Event,
@@ -87,9 +87,9 @@ def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting:
             f"{about}, though at {hearing.at(claim['t'])} `{claim.get('source', 'db drop')}`"
             f" said {said}"))
     due = min([deleted] + [one["t0"] for one in claims.drops[db]]) + hearing.deadline_s(db)
-    if last > (deadline := outages.deadline(db, sighting["node"], due, sighting["first"])):
-        hearing.broken(("B9 P1" if deadline == due else "B9 P2") + kind_of(marker),
-                       f"{about}, though it was due by {hearing.at(deadline)}")
+    deadline = outages.deadline(db, sighting["node"], due, sighting["first"])
+    hearing.hold_to(deadline, ("B9 P1" if deadline == due else "B9 P2") + kind_of(marker), last,
+                    about)
 
 
 def steadfast(hearing: Hearing, window: Event, sightings: list[tuple[Event, Event]]) -> None:

@@ -15,14 +15,9 @@ def rewrites(hearing: Hearing) -> None:
         db = names.get(os.path.basename(file["path"])[:16], "a copy")
         hearing.checked("B4", "run files watched")
         due = file["first"] + hearing.deadline_s(db)
-        if file["last"] > outages.deadline(db, host_of(file), due, file["first"]):
-            hearing.broken(
-                "B4 B5",
-                (
-                    f"{file['path']} of {db} was there from {hearing.at(file['first'])} to"
-                    f" {hearing.at(file['last'])}"
-                ),
-            )
+        hearing.hold_to(outages.deadline(db, host_of(file), due, file["first"]), "B4 B5",
+                        file["last"], f"{file['path']} of {db} was there from"
+                        f" {hearing.at(file['first'])} to {hearing.at(file['last'])}")
     for end in hearing.events["end of the wait"]:
         hearing.checked("B5", "refusals", (end["rewrites"] or {}).get("refusals", 0))
 
