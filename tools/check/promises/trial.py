@@ -357,6 +357,8 @@ class Trial:
         end, upcoming = time.time() + self.options.storm, plan(0)
         for number in itertools.count():
             if time.time() > end:
+                while self.damage.old_images:  # They were for the round that does not come.
+                    shutil.rmtree(self.damage.old_images.pop())
                 return
             (damage, victim), upcoming = upcoming, plan(number + 1)
             chance = self.chance_for("round", number)
