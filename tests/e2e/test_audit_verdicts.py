@@ -133,3 +133,11 @@ def test_a_slow_backup_puts_off_no_deadline():
     window = event("steadfast", 60, what="a is backed up", but=None, promises="B9 P1 C8", t0=5)
     assert verdict("C8", window, *marker_seen_until(DUE - 0.1)) == "in part"
     assert verdict("C8", window, *marker_seen_until(DUE + 0.1)) == "BROKEN"
+
+
+def test_only_a_sealed_file_may_stay_for_it():
+    backup = fault("slow backup", "a", t0=5, t=60)
+    file = event("run file", path="host-0a/neap/files/0123456789abcdef-0", first=10, last=59)
+    assert verdict("B4", backup, file | dict(sealed=True)) == "held"
+    assert verdict("B4", backup, file | dict(sealed=False)) == "BROKEN"
+    assert verdict("B4", backup, file | dict(sealed=True, last=90)) == "BROKEN"

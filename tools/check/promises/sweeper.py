@@ -20,6 +20,7 @@ from .record import Event, Flag, Pen
 _NAME, _END = 14, 0xFE
 _KINDS = bytes(1 if 0xA0 <= byte < 0xE0 else 2 if byte == _END else 0 for byte in range(256))
 _SHAPE = b"\1" * _NAME + b"\2"
+_RUN_MAGIC = b"neap run 1\n"  # A sealed file lacks it.
 
 
 def new_marker() -> bytes:
@@ -42,7 +43,8 @@ class Sweeper:
         self.fleet, self.pen = fleet, pen
         self.known: dict[tuple[int, int, int, int], set[str]] = {}
         self.sightings: dict[tuple[str, str], list[Any]] = {}
-        self.run_files: dict[str, list[float]] = {}
+        self.run_files: dict[str, Event] = {}
+        self.sealed: set[tuple[int, int]] = set()
 
     def paths(self, node: str) -> Iterator[str]:
         """Its files, and those that it has removed but still holds open."""
@@ -74,7 +76,9 @@ class Sweeper:
                     version = (info.st_dev, info.st_ino, info.st_size, info.st_ctime_ns)
                     if (found := self.known.get(version)) is None:
                         with open(path, "rb") as file:
-                            found = markers_in(file.read())
+                            found = markers_in(data := file.read())
+                        note = self.sealed.discard if _RUN_MAGIC in data else self.sealed.add
+                        note(version[:2])
                     if now - info.st_ctime > 0.1:
                         known[version] = found
                     shown = os.readlink(path) if path.startswith("/proc") else path
@@ -84,7 +88,8 @@ class Sweeper:
                             shown.split("/disks/")[-1],
                         )
                     if "/files/" in path:
-                        self.run_files.setdefault(path.split("/disks/")[-1], [now, 0])[1] = now
+                        self.run_files.setdefault(path.split("/disks/")[-1], {"first": now}).update(
+                            last=now, sealed=version[:2] in self.sealed)
         self.known = known
         self.pen("sweep", t0=began)
 
@@ -101,9 +106,9 @@ class Sweeper:
                     last=self.sightings.pop((marker, node))[1],
                     path=path,
                 )
-        for path, (first, last) in list(self.run_files.items()):
-            if last < older_than:
-                self.pen("run file", path=path, first=first, last=self.run_files.pop(path)[1])
+        for path, file in list(self.run_files.items()):
+            if file["last"] < older_than:
+                self.pen("run file", path=path, **self.run_files.pop(path))
 
     def ask_claims(self, words: Any) -> None:
         asked, printed = time.time(), self.fleet.ask(*words, limit=3)

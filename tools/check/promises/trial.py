@@ -4,6 +4,7 @@ import argparse
 import itertools
 import multiprocessing
 import random
+import shutil
 import threading
 import time
 import traceback

@@ -14,7 +14,10 @@ def rewrites(hearing: Hearing) -> None:
     for file in hearing.events["run file"]:
         db = names.get(os.path.basename(file["path"])[:16], "a copy")
         hearing.checked("B4", "run files watched")
-        due = file["first"] + hearing.deadline_s(db)
+        # A sealed file belongs to the copy that it is kept for, for as long as that runs.
+        copies = hearing.faults_during(file["first"], file["first"], "slow backup")
+        since = copies[0]["t"] if copies and file.get("sealed") else file["first"]
+        due = since + hearing.deadline_s(db)
         hearing.hold_to(outages.deadline(db, host_of(file), due, file["first"]), "B4 B5",
                         file["last"], f"{file['path']} of {db} was there from"
                         f" {hearing.at(file['first'])} to {hearing.at(file['last'])}")

@@ -2,6 +2,7 @@
 import math
 
 from ..record import Event
+from ..wire import LONE
 from .hearing import Hearing, brief
 
 FAILOVER_S = {"S1": 0.5, "S2": 1.5, "S19": 4.5, "S3": 5}
@@ -46,7 +47,7 @@ def service(hearing: Hearing) -> None:
             for one in hearing.events["op"] + hearing.events["tick"] + hearing.events["published"]
             if window["t0"] <= one["t0"]
             and one["t1"] <= window["t"]
-            and one["host"] != window["but"]
+            and one["host"] not in (window["but"], LONE)
             and not (one["out"] == "lost" and outlived_its_host(hearing, one))
         ]
         if not (failed := [one for one in requests if one["out"] != "ok"]):
