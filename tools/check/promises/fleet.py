@@ -242,8 +242,8 @@ class Fleet:
             return int(file.read()) - 1
         return 0
 
-    def files(self, host: str, kind: str = "files") -> list[str]:
-        return [path for folder in self.folders(host) for path in glob.glob(f"{folder}/{kind}/*")]
+    def files(self, host: str, kind: str = "files", name: str = "*") -> list[str]:
+        return [path for one in self.folders(host) for path in glob.glob(f"{one}/{kind}/{name}")]
 
     # Processes
 

@@ -185,7 +185,11 @@ class Mixups(Drills):
                         shutil.rmtree(folder + ".copy")
                 self.fleet.signal(signal.SIGCONT, host)
                 time.sleep(3)
-                if host in TWO_DISKS:  # It may be doing without them: see docs/disks.md.
+                # It may refuse them, or be doing without them: see docs/disks.md.
+                notes = self.fleet.files(host, ".", "files-were-copied-in")
+                for note in notes:
+                    os.remove(note)
+                if notes or host in TWO_DISKS:
                     self.fleet.start(host)
             self.trial.settle(verify=True)
         witness.fill("later")
