@@ -26,12 +26,13 @@ LASTS_S = FAILOVER_S + 1.05 * tenants.INTERVAL_S + 5 + 8
 
 class Lasting(Drills):
     @contextlib.contextmanager
-    def _deadlines_hold(self, what: str, but: str | None = None) -> Iterator[None]:
+    def _deadlines_hold(self, what: str, but: str | None = None,
+                        promises: str = "B9 P1") -> Iterator[None]:
         """Every host but that one must go on purging in time, though the fault has not ended."""
         began = time.time()
         yield
         time.sleep(max(0, began + LASTS_S - time.time()))
-        self.pen("steadfast", what=what, but=but, t0=began + FAILOVER_S)
+        self.pen("steadfast", what=what, but=but, promises=promises, t0=began + FAILOVER_S)
 
     def leave_a_disk_stuck(self, chance: random.Random) -> None:
         """Also under a database that is only read, so that no commit waits on that disk."""
@@ -41,6 +42,7 @@ class Lasting(Drills):
         disks = self.fleet.disks[host]
         disk = next((one for one in disks if witness.files_with(witness.secret, one)), disks[0])
         calls, part = WRITE | SYNC | SYNC_FOLDER | READ, chance.choice(("", "/files"))
+        hits = self.fleet.knobs[host].hits()
         with self.levers.ailing("stalled disk", host, disk, calls, STALL, part=part):
             with self._deadlines_hold(what := f"{host}'s disk{part} is stuck", host):
                 time.sleep(FAILOVER_S + 3)
@@ -48,9 +50,10 @@ class Lasting(Drills):
                                f"{what}, and a database that is only read serves")
                 failing = [db for db in DATABASES if wire.error(try_write(db, others, 3))]
                 self.pen.probe("S19", not failing, f"{what}, and these take no writes: {failing}")
-            findings = (self.fleet.neap("doctor")[1] or {}).get("findings", [])
-            self.pen.probe("S11", any(host in one["names"] for one in findings),
-                           f"{what}, and `doctor` finds {findings}")
+            if self.fleet.knobs[host].hits() > hits:  # Or no call has met the fault.
+                findings = (self.fleet.neap("doctor")[1] or {}).get("findings", [])
+                self.pen.probe("S11", any(host in one["names"] for one in findings),
+                               f"{what}, and `doctor` finds {findings}", "a stuck disk")
         self.trial.operator.drop(chance, witness.name)
 
     def fail_one_disk_of_two_now_and_then(self, chance: random.Random) -> None:
@@ -99,7 +102,8 @@ class Lasting(Drills):
         """Its command gets a moment of the processor now and then, as over a very slow link."""
         db, folder = chance.choice(("packed", "hot")), f"{self.fleet.scratch}/backups/slow"
         words = self.fleet.command("db", "backup", db, "--to", folder)
-        with self.levers.fault("slow backup", [db]), self._deadlines_hold(f"{db} is backed up"):
+        with self.levers.fault("slow backup", [db]), self._deadlines_hold(
+                f"{db} is backed up", promises="B9 P1 C8"):
             with subprocess.Popen(words, stdout=DEVNULL, stderr=DEVNULL) as it:
                 end = time.time() + LASTS_S
                 until(lambda: it.poll() is not None or glob.glob(f"{folder}/files/*"), 10, 0.001)
@@ -138,7 +142,7 @@ class Lasting(Drills):
                 witness.reads["LRANGE", "jobs", "0", "-1"] = ["1", "2", "3"]
             self.fleet.signal(signal.SIGCONT, host)
         time.sleep(3)
-        witness.testify("W5", f"{host} thawed with the commands of clients that had gone")
+        witness.testify("W39", f"{host} thawed with the commands of clients that had gone")
         self.trial.operator.drop(chance, witness.name)
 
     def change_families_under_a_client(self, chance: random.Random) -> None:
