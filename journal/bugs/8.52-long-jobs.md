@@ -45,7 +45,48 @@ The load above, 1, 5 or 10 s before the deadline, was 20 s late and is now withi
 At first the burst's flush folded a small, older run into itself, and took on its age. A flush that is too large for half of the allowed lateness now folds nothing.
 
 **Cost.** The older runs are rewritten twice. **Limits.** A new primary does not know the runs' ages. A range delete may have dropped a run that overwrote something, and an orphan's delete is always new, so neither kind of slice can do this.
-Workers that suddenly slow down stay as they were: nothing foretells that. These four stay open. The tests `Bug8_52IsOpen.*` expect each to be late once: by 20 to 22 s, where 8 s is allowed.
+Workers that suddenly slow down stay as they were: nothing foretells that. These four stayed open in 0.4. Each was late once: by 20 to 22 s, where 8 s is allowed.
 A burst that comes after a change of primary is on time, since the new primary flushes it. Storing each run's oldest write would cure the one that comes before.
 
 A review searched for a false claim or a wrong read where this meets expiry, splits, the top, range deletes and power losses. `EarlyPurge.NorDoBothAmid...` found none in 400 seeds. It has one clock, and no collections.
+
+## The other three bursts
+
+These cures and the next are from [the work that was not released](../refused-work.md).
+
+| burst | fix |
+| --- | --- |
+| the primary then fails | From format 5 the manifest has the oldest write of each run but a slice's last, at 8 bytes each |
+| with a range delete | The newer runs' range deletes go into a small run of their own, which lies on top of the job's inputs and never enters the manifest. A run is dropped only if such a range covers its keys, so that range also deletes whatever it had overwritten |
+| on a large collection | Orphans are reaped by range deletes, so the same run takes them out of the older runs |
+
+So the rule has no exceptions left. Each was about 20 s late, and is within the 8 s. `JustBeforeADeadline.*` and `EarlyPurge.EvenIf...` test them, and search the files for what is said to have gone.
+
+**Cost.** Backups lack that small run, so they fetch the job's output instead of patching it.
+
+## Workers that have just slowed down
+
+In the test, the only worker falls to 1.2 MiB/s five seconds before 24 MiB are due. It can do 16 MiB in time, so the slice must have been cut beforehand.
+
+| option | outcome |
+| --- | --- |
+| Divide the job among idle workers | Not built. It does nothing for a pool of one, and a job would need bounds on its keys |
+| Ask earlier | 12 s of 60 is a waste of 20% |
+| Keep every slice small enough for 1 MiB/s, by splits too | On time. But in that work, loading 330 MB cost the hosts 17% more CPU at an interval of 20 minutes, and 26% more at 60 s (single runs) |
+| **Rewrites cut for 1 MiB/s, or for the database's own average load if that is more. A slice that has tripled is split once, at the last safe moment** | Chosen: `schedule/slowdown.h`. It costs a load at most one rewrite, and none if its trigger comes first |
+
+Three things were added to what that work had:
+
+- A burst that comes after the safe moment is left out if it would be late at the low speed, and not only at the measured one.
+- A new primary leaves a slice whose safe moment has passed for its turn, even after a handover. Otherwise a rolling upgrade would split most of a fleet at once.
+- A split that was planned before the pool was paused does not run in the pause.
+
+**Tests.** `JustBeforeADeadline.WorkersMaySlowDown` and the four of `ALoadOnWorkersKnownToBeFast`. The last two additions have no test.
+
+**Cost.** Under an interval of 9 hours, a database of less than 30 GiB has more slices: up to about 30, of 43 MiB or more at 20 minutes. Each new one costs half a rewrite to find its phase.
+`neap simulate` does not model this cut.
+
+## What is still open
+
+A job that suddenly gets less than twice that low speed can be late, and so can the next: by 9 s in the test, where 8 s is allowed. The promise has no such floor, so that is a bug. `JustBeforeADeadline.WorkersShouldBeFree...` expects it to fail.
+A lower floor only moves the edge, for more files.

@@ -7,6 +7,7 @@
 #include "engine/joining.h"
 #include "engine/lapsed.h"
 #include "engine/merge_policy.h"
+#include "schedule/slowdown.h"
 
 namespace neap::engine {
 namespace {
@@ -28,6 +29,12 @@ constexpr int kSignsOfLifePerInterval = 400;
 
 constexpr Duration kResumeRetry = 1s;
 
+// Large values can leave a slice over its limit. Then it has to double before it is tried again.
+std::uint64_t IndivisibleBytes(const LiveSlice& slice) {
+  const RunFile& oldest = *slice.runs.back();
+  return oldest.rewritten || oldest.record().counts.entries == 1 ? oldest.size_bytes() : 0;
+}
+
 }  // namespace
 
 Agenda::Agenda(const Context& context, Tree& tree, Editor& editor, Jobs& jobs)
@@ -40,6 +47,7 @@ Agenda::Agenda(const Context& context, Tree& tree, Editor& editor, Jobs& jobs)
 
 void Agenda::Start() {
   started_ = true;
+  returned_ = context_.journal.Now();
   WatchClock(context_.journal.Now());
   OnSettings();
 }
@@ -52,6 +60,7 @@ void Agenda::OnSettings() {
   const std::optional<schedule::Absence> absence = attendance_.Follow(
       context_.manifest.schedule, {BasisOf(context_), shared.pool_paused}, context_.journal.Now());
   if (absence) {
+    returned_ = context_.journal.Now();
     // Their waits belong to the old schedule.
     for (auto& [id, entry] : entries_) {
       entry.retries[kPeriodic].reset();
@@ -66,7 +75,9 @@ void Agenda::OnSettings() {
     for (auto& [id, entry] : entries_) entry.slice->runs.back()->rewritten = false;
   }
   const bool recut = Resize();
-  if (std::exchange(reviewed_, settings) != settings || absence || new_hours || recut) ReviewAll();
+  const bool new_pause = std::exchange(paused_, shared.pool_paused) != shared.pool_paused;
+  const bool new_settings = std::exchange(reviewed_, settings) != settings;
+  if (new_settings || absence || new_hours || new_pause || recut) ReviewAll();
   Wake();
 }
 
@@ -143,7 +154,9 @@ void Agenda::Review(Entry& entry) {
     const std::optional<Instant> due = Due(entry, lane);
     std::optional<Instant>& listed = entry.due[lane];
     // Work caused by writes keeps its place in the queue.
-    if (due == listed || (due && listed && (lane == kSplit || lane == kMerge))) continue;
+    const bool waiting =
+        (lane == kSplit || lane == kMerge) && listed && *listed <= context_.journal.Now();
+    if (due == listed || (waiting && due && *due <= context_.journal.Now())) continue;
     if (listed) queues_[lane].erase({*listed, id});
     listed = due;
     if (listed) queues_[lane].emplace(*listed, id);
@@ -187,7 +200,8 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
     if (slice.state.purged_through < settings.purge_before) return slice.state.purged_through;
     return std::nullopt;
   }
-  if (lane == kSplit && !slice.wasteful && !Oversize(slice) && !Untried(entry)) return std::nullopt;
+  if (lane == kSplit && !slice.wasteful && !Oversize(slice) && !Untried(entry))
+    return SplitForSlowdown(entry);
   const Runs inputs = lane == kSplit ? slice.runs : jobs_.MergeInputs(slice);
   if (inputs.empty() || OnlyHinders(slice, inputs)) return std::nullopt;
   return context_.journal.Now();
@@ -195,10 +209,7 @@ std::optional<Instant> Agenda::Due(const Entry& entry, Lane lane) const {
 
 bool Agenda::Oversize(const LiveSlice& slice) const {
   const RunFile& oldest = *slice.runs.back();
-  const bool indivisible = oldest.rewritten || oldest.record().counts.entries == 1;
-  // Large values can leave a slice over its limit. Then it has to double before it is tried again.
-  const std::uint64_t limit =
-      std::max(context_.settings.slice_bytes, indivisible ? oldest.size_bytes() : 0);
+  const std::uint64_t limit = std::max(context_.settings.slice_bytes, IndivisibleBytes(slice));
   const std::uint64_t bytes = SizeBytes(slice.runs);
   return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
 }
@@ -210,6 +221,22 @@ bool Agenda::Untried(const Entry& entry) const {
   const std::uint64_t bytes = SizeBytes(slice.runs);
   const bool is_new = slice.state.loaded != Instant{} && !slice.runs.back()->rewritten;
   return (is_new || bytes / 2 >= entry.known_bytes) && JobSizeOf(context_).InDoubt(bytes);
+}
+
+// It goes as late as it safely can, since more writes may follow, or its trigger may come first.
+std::optional<Instant> Agenda::SplitForSlowdown(const Entry& entry) const {
+  const LiveSlice& slice = *entry.slice;
+  const Duration interval = context_.settings.interval;
+  const std::uint64_t bytes = SizeBytes(slice.runs);
+  const Duration head_start = schedule::Slowdown{tree_.size_bytes(), interval}.HeadStart(bytes);
+  if (head_start == 0s || bytes / 2 < IndivisibleBytes(slice) || context_.shared.pool_paused)
+    return std::nullopt;
+  const Instant purged = PurgedWithNoJob(slice);
+  if (purged == Instant::max()) return std::nullopt;
+  const Instant due = purged + interval - head_start;
+  // If that passed in an absence it is left for its turn, or the whole fleet would ask at once.
+  if (due < returned_ && bytes / 2 < entry.known_bytes) return std::nullopt;
+  return due;
 }
 
 Instant Agenda::Trigger(const LiveSlice& slice) const {
@@ -317,7 +344,9 @@ std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant
     return Joinable{SizeBytes(all[position]->runs),
                     std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
   };
-  const auto [first, last] = SlicesToJoin(slice->position, size_.CutBytes(), describe);
+  const schedule::Slowdown slowdown{tree_.size_bytes(), size_.interval};
+  const auto [first, last] =
+      SlicesToJoin(slice->position, std::min(size_.CutBytes(), slowdown.CutBytes()), describe);
   return {all.begin() + first, all.begin() + last + 1};
 }
 

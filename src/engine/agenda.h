@@ -86,6 +86,7 @@ class Agenda {
   [[nodiscard]] Instant Trigger(const LiveSlice& slice) const;
   [[nodiscard]] bool Oversize(const LiveSlice& slice) const;
   [[nodiscard]] bool Untried(const Entry& entry) const;
+  [[nodiscard]] std::optional<Instant> SplitForSlowdown(const Entry& entry) const;
   [[nodiscard]] Instant PurgedWithNoJob(const LiveSlice& slice) const;
   [[nodiscard]] bool OnlyHinders(const LiveSlice& slice, RunSpan inputs) const;
   // Null if the slice has gone.
@@ -108,6 +109,8 @@ class Agenda {
   bool started_ = false;
   std::optional<Settings> reviewed_;  // As of the last ReviewAll.
   schedule::Attendance attendance_;
+  Instant returned_{};   // When it started, or its last absence ended.
+  bool paused_ = false;  // The pool, as of the last OnSettings.
   // The database's time less this host's uptime. It falls while that time stands still.
   Duration clock_offset_{};
   schedule::JobSize size_;                                 // As of the last Resize.

@@ -8,7 +8,10 @@
 #include "engine/lapsed.h"
 #include "engine/latecomers.h"
 #include "engine/merge_policy.h"
+#include "engine/run_builder.h"
+#include "engine/stacking.h"
 #include "schedule/backoff.h"
+#include "schedule/slowdown.h"
 
 namespace neap::engine {
 namespace {
@@ -82,11 +85,26 @@ Task<Result<pool::Outcome>> Offer(const Context& context, pool::Job job, bool ru
 
 // Overwritten values make a slice seem larger than it will be. If it were cut for that, a database
 // that is pressed by its many files would get more of them.
-std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const Runs& inputs) {
-  const std::uint64_t cut = JobSizeOf(context).CutBytes();
+std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const Runs& inputs,
+                          std::uint64_t database_bytes) {
+  const schedule::Slowdown slowdown{database_bytes, context.settings.interval};
+  const std::uint64_t cut = std::min(JobSizeOf(context).CutBytes(), slowdown.CutBytes());
   const std::uint64_t bytes = SizeBytes(inputs);
   const bool spared = context.Pressed() && cause == schedule::Cause::kPeriodic && bytes / 2 < cut;
   return spared ? 2 * cut : cut;
+}
+
+// `older`, under a run that has only the range deletes of `newer`. Those can stand for far older
+// deletes: of a collection whose members have only now been reaped, or in a run that they dropped.
+Task<Result<Runs>> WithRangesOf(const Context& context, Runs newer, Runs older, Instant floor) {
+  if (!DeleteRanges(newer)) co_return older;
+  NEAP_CO_TRY(co_await OpenAll(newer));
+  NEAP_CO_TRY(co_await OpenAll(older));
+  table::RangeSet deleted = co_await JoinDeleted(context.shared.runtime, {}, std::move(newer));
+  RunBuilder builder(context, Reach(older), floor);
+  NEAP_CO_LET(RunRef ranges, co_await builder.Finish(std::move(deleted)));
+  if (ranges) older.insert(older.begin(), std::move(ranges));
+  co_return older;
 }
 
 pool::Purpose PurposeOf(schedule::Cause cause, const LiveSlice& slice) {
@@ -195,7 +213,8 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const FamilyIndex family = slices.front()->family;
   pool::Job job{.plan = {table::Plan::Kind::kRewrite,
                          ToExpiry(context_.journal.KeyTime(reservation->moment.time)),
-                         context_.settings.compression, CutBytesFor(context_, cause, inputs)},
+                         context_.settings.compression,
+                         CutBytesFor(context_, cause, inputs, tree_.size_bytes())},
                 .floor = reservation->moment.time};
   slices.clear();
   std::vector<schedule::SliceState> states;
@@ -263,35 +282,43 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
 std::optional<std::size_t> Jobs::RunsToLeaveOut(const Reservation& reservation) const {
   if (reservation.held.size() != 1) return std::nullopt;
   const auto& [slice, state, runs] = reservation.held.front();
-  // The deletes of orphans are newer than the runs that hold those, however long ago they died.
-  if (slice->family == context_.settings.hidden_family() || DeleteRanges(runs)) return std::nullopt;
   const Duration interval = context_.settings.interval;
   const Instant now = context_.journal.Now();
   const Instant recent = now - (interval / 2);
-  const std::uint64_t most_bytes = JobSizeOf(context_).BytesWithin(
-      state.purged_through + interval + schedule::Allowance(interval) - now);
-  if (state.purged_through >= recent || SizeBytes(runs) <= most_bytes) return std::nullopt;
   const auto older =
       std::ranges::find_if(runs, [&](const RunRef& run) { return run->oldest_write < recent; });
-  if (older == runs.end() || SizeBytes({older, runs.end()}) > most_bytes) return std::nullopt;
+  if (state.purged_through >= recent || older == runs.end()) return std::nullopt;
+  const std::uint64_t bytes = SizeBytes(runs);
+  const std::uint64_t older_bytes = SizeBytes({older, runs.end()});
+  const auto only_older_fit = [&](std::uint64_t most) {
+    return older_bytes <= most && bytes > most;
+  };
+  const Duration left = state.purged_through + interval + schedule::Allowance(interval) - now;
+  const schedule::Slowdown slowdown{tree_.size_bytes(), interval};
+  const bool helps = only_older_fit(JobSizeOf(context_).BytesWithin(left)) ||
+                     (slowdown.Outgrown(bytes) && only_older_fit(slowdown.BytesWithin(left)));
+  if (!helps) return std::nullopt;
   return older - runs.begin();
 }
 
 Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer) {
   Rare<"engine: a rewrite left out a burst">();
   const auto& [slice, state, runs] = reservation.held.front();
-  const RunSpan above = RunSpan(runs).first(newer);
-  const Runs inputs(runs.begin() + static_cast<std::ptrdiff_t>(newer), runs.end());
+  const auto first_older = runs.begin() + static_cast<std::ptrdiff_t>(newer);
+  const Runs above(runs.begin(), first_older);
+  const Runs inputs(first_older, runs.end());
   const Instant moment = reservation.moment.time;
   // The older runs have every write from before those of the newer.
   const Instant through = std::min({OldestWrite(above), CleanFrom(above), moment});
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
+  NEAP_CO_LET(const Runs offered,
+              co_await WithRangesOf(context_, above, inputs, state.purged_through));
   pool::Job job{
       .claim = ClaimFor(schedule::Share::kRewrite, SteeringOf(context_, slice->family).Due(state)),
       .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.journal.KeyTime(moment)),
                context_.settings.compression, kUnsplitBytes},
       .floor = through};
-  job.slices = {Inputs(inputs)};
+  job.slices = {Inputs(offered)};
   job.reason = {pool::Purpose::kPeriodic, through - state.purged_through};
   job.behind = context_.shared.runtime.Now();
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));

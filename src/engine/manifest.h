@@ -19,13 +19,15 @@ namespace neap::engine {
 struct Run {
   static constexpr std::size_t kFieldsInV1 = 2;
   static constexpr std::size_t kFieldsInV2 = 3;
+  static constexpr std::size_t kFieldsInV4 = 5;
 
   FileInfo file;
   table::Counts counts;
   std::optional<table::Expiry> gone_by;  // If set, none of its values outlives this.
   // From format 3: a rewrite at this slice size left it larger, for the sake of a large value.
   std::uint64_t uncut_at_bytes = 0;
-  Instant clean_from{};  // From format 3, if it has `gone_by`: see RunFile.
+  Instant clean_from{};    // From format 3, if it has `gone_by`: see RunFile.
+  Instant oldest_write{};  // From format 5, unless it is its slice's oldest: see RunFile.
 
   bool operator==(const Run&) const = default;
 };

@@ -24,7 +24,8 @@ constexpr std::size_t kReaderBytes = sizeof(table::Run) + sizeof(pool::StoredSou
 
 RunFile::RunFile(const Context& context, const Run& record)
     : rewritten(record.uncut_at_bytes == context.settings.slice_bytes),
-      clean_from(record.clean_from),
+      clean_from(std::max(record.clean_from, record.oldest_write)),
+      oldest_write(record.oldest_write),
       context_(context),
       record_(record),
       file_(context.shared.store.FindEvenIfDamaged(context.db, id())),

@@ -61,7 +61,7 @@ class RunFile {
   // Nothing that was deleted, overwritten or expired before this is in it, and no write from before
   // this has yet to reach it or the runs below. It is stored only for a run that will expire.
   Instant clean_from;
-  // It holds no write from before this. Only the primary that made it knows.
+  // It holds no write from before this. Before format 5, only the primary that made it knows.
   Instant oldest_write{};
 
  private:

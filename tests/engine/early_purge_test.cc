@@ -85,7 +85,8 @@ class EarlyPurge : public testing::TestWithParam<int> {
     for (const Slice& slice : db_.manifest.families[0].slices) {
       for (const engine::Run& run : slice.runs) {
         const std::string& bytes = rig_.host().disk().Contents(rig_.PathOf(run.file.id));
-        const Instant claim = std::max(slice.state.purged_through, run.clean_from);
+        const Instant claim =
+            std::max({slice.state.purged_through, run.clean_from, run.oldest_write});
         for (const std::size_t value : Marked(bytes, kMarker)) ASSERT_GE(deaths_.at(value), claim);
         for (const std::size_t key : Marked(bytes, kNameMarker))
           ASSERT_GE(name_deaths_.at(key), claim) << key;
@@ -147,6 +148,22 @@ TEST_P(EarlyPurge, NorDoesLeavingOutABurst) {
   EXPECT_TRUE(std::ranges::any_of(rig_.rewrites, [&](const schedule::Rewrite& rewrite) {
     return rewrite.purged_through + kN == deadline;
   }));
+}
+
+TEST_P(EarlyPurge, EvenIfTheBurstsRangeDeleteDroppedTheRunThatHadOverwrittenAValue) {
+  CapWorkers(20 * kKiB);
+  for (std::uint64_t key = 0; key < 20; ++key) Put(key, 100, std::nullopt);
+  rig_.world.RunFor(6 * kN);
+  const Instant deadline = *PurgedThrough(db_.manifest) + (2 * kN);
+  rig_.world.RunFor(deadline - (kN * 3 / 4) - rig_.world.WallTime());
+  Put(5, 150 * kKiB, std::nullopt);  // Too large to be folded into the run below.
+  rig_.world.RunFor(deadline - 5s - rig_.world.WallTime());
+  ASSERT_EQ(db_.manifest.families[0].slices[0].runs.size(), 2);
+  DeleteRange(5, 7);
+  Put(10, 800 * kKiB, std::nullopt);
+  rig_.world.RunFor(5s + schedule::Allowance(kN));
+  EXPECT_GT(PurgedThrough(db_.manifest), deadline - (kN / 2));
+  for (std::uint64_t key = 0; key < 20; ++key) CheckRead(key);
 }
 
 // The cap cuts the data into many slices, so flushes also write to the top.

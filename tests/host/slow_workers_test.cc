@@ -34,8 +34,8 @@ class SlowWorkers : public testing::Test {
     cluster_.worker().Kill();
     cluster_.StartWorker(bytes_per_s);
   }
-  void Load() {
-    for (std::size_t i = 0; i < kValues; ++i) {
+  void Load(std::size_t values = kValues) {
+    for (std::size_t i = 0; i < values; ++i) {
       const std::string key = fmt::format("key-{:03}", i * 37 % kValues);
       ASSERT_EQ(cluster_.Do(0, {"SET", key, std::string(kValueBytes, 'v')}), "OK");
     }
@@ -129,7 +129,7 @@ TEST_P(ALoadBeforeTheDeadline, NorALargerOne) {
 
 INSTANTIATE_TEST_SUITE_P(By, ALoadBeforeTheDeadline, testing::Values(1s, 5s, 10s));
 
-class Bug8_52IsOpen : public SlowWorkers {
+class JustBeforeADeadline : public SlowWorkers {
  protected:
   // That of the members of collections, if there are any.
   void RunUntilBeforeADeadline(Duration left) {
@@ -140,22 +140,73 @@ class Bug8_52IsOpen : public SlowWorkers {
     const Instant deadline = slices.front().state.purged_through + kN;
     cluster_.world().RunFor(deadline - left - cluster_.world().WallTime());
   }
-  void ExpectItIsLateOnce() {
-    const Duration late = WorstLateness(kN / 2);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)), "late");
+};
+
+TEST_F(JustBeforeADeadline, WorkersMaySlowDown) {
+  Load();
+  RunUntilBeforeADeadline(5s);
+  SetSpeed(kSlow);
+  EXPECT_LT(WorstLateness(kN / 2), schedule::Allowance(kN));
+  EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+}
+
+// They could still do all of the database's rewrites five times over.
+TEST_F(JustBeforeADeadline, WorkersShouldBeFreeToFallBelowAMebibyteASecond) {
+  Load(kValues / 5);
+  RunUntilBeforeADeadline(5s);
+  SetSpeed(kSlow / 3);
+  const Duration late = WorstLateness(3 * kN);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 8.52", "bug 8.52");
+}
+
+class ALoadOnWorkersKnownToBeFast : public SlowWorkers {
+ protected:
+  void SetUp() override {
+    Load();
+    ASSERT_EQ(cluster_.Do(0, {"SET", "kept", "kept"}), "OK");
+    cluster_.world().RunFor(2 * kN);
+    ASSERT_EQ(cluster_.Do(0, {"DELRANGE", "key-", "key."}), "OK");
+    cluster_.world().RunFor(5 * kN);
+    AwaitRewrite();
+  }
+  void RunUntilJustBeforeTheDeadline() {
+    cluster_.world().RunFor(*engine::PurgedThrough(Manifest()) + kN - 5s -
+                            cluster_.world().WallTime());
+  }
+  void ExpectASlowdownMakesNothingLate() {
+    SetSpeed(kSlow);
+    EXPECT_LT(WorstLateness(3 * kN / 2), schedule::Allowance(kN));
     EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
   }
 };
 
-TEST_F(Bug8_52IsOpen, WhenWorkersHaveJustSlowedDown) {
+TEST_F(ALoadOnWorkersKnownToBeFast, IsOnTimeIfTheySlowDownAtOnce) {
   Load();
-  RunUntilBeforeADeadline(5s);
-  SetSpeed(kSlow);
-  ExpectItIsLateOnce();
+  cluster_.world().RunFor(2s);
+  ExpectASlowdownMakesNothingLate();
 }
 
-// The new primary does not know which runs are the burst's.
-TEST_F(Bug8_52IsOpen, WhenThePrimaryFailsBetweenABurstAndTheDeadline) {
+TEST_F(ALoadOnWorkersKnownToBeFast, OrJustBeforeItsDeadline) {
+  Load();
+  RunUntilJustBeforeTheDeadline();
+  ExpectASlowdownMakesNothingLate();
+}
+
+TEST_F(ALoadOnWorkersKnownToBeFast, EvenIfItComesOnlyThen) {
+  RunUntilJustBeforeTheDeadline();
+  SetSpeed(kSlow);
+  Load();
+  EXPECT_LT(WorstLateness(3 * kN), schedule::Allowance(kN));
+}
+
+TEST_F(ALoadOnWorkersKnownToBeFast, OrUnderANewPrimary) {
+  Load();
+  cluster_.world().RunFor(kN / 3);
+  HandOver();
+  ExpectASlowdownMakesNothingLate();
+}
+
+TEST_F(JustBeforeADeadline, ABurstIsLeftOutByTheNextPrimaryToo) {
   SetSpeed(kSlow);
   ASSERT_EQ(cluster_.Do(0, {"SET", "kept", std::string(2 * kMiB, 'k')}), "OK");
   RunUntilBeforeADeadline(5s);
@@ -163,19 +214,19 @@ TEST_F(Bug8_52IsOpen, WhenThePrimaryFailsBetweenABurstAndTheDeadline) {
   ASSERT_TRUE(
       cluster_.world().RunUntil([&] { return Manifest().families[0].slices[0].runs.size() > 1; }));
   cluster_.machine(0).Kill();
-  ExpectItIsLateOnce();
+  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
 }
 
-TEST_F(Bug8_52IsOpen, ForABurstWithARangeDelete) {
+TEST_F(JustBeforeADeadline, SoIsOneWithARangeDelete) {
   SetSpeed(kSlow);
   for (const char* key : {"a", "b", "c"}) ASSERT_EQ(cluster_.Do(0, {"SET", key, "kept"}), "OK");
   RunUntilBeforeADeadline(5s);
   ASSERT_EQ(cluster_.Do(0, {"DELRANGE", "b", "c"}), "OK");
   Load();
-  ExpectItIsLateOnce();
+  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
 }
 
-TEST_F(Bug8_52IsOpen, ForABurstOnALargeCollection) {
+TEST_F(JustBeforeADeadline, SoIsOneOnALargeCollection) {
   SetSpeed(kSlow);
   const auto put = [&](std::size_t field) {
     ASSERT_EQ(
@@ -186,7 +237,27 @@ TEST_F(Bug8_52IsOpen, ForABurstOnALargeCollection) {
     ASSERT_EQ(cluster_.Do(0, {"HSET", "hash", fmt::format("small-{}", field), "kept"}), "1");
   RunUntilBeforeADeadline(5s);
   for (std::size_t field = 0; field < kValues; ++field) put(field);
-  ExpectItIsLateOnce();
+  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
+}
+
+TEST_F(JustBeforeADeadline, TheMembersOfACollectionThatEndedBeforeItStillGo) {
+  SetSpeed(kSlow);
+  const std::string kept(500, 'k');  // So that the slice is not rewritten for its dead space.
+  for (std::size_t field = 0; field < 2000; ++field) {
+    ASSERT_EQ(cluster_.Do(0, {"HSET", "hash", std::to_string(field), kept}), "1");
+    ASSERT_EQ(cluster_.Do(0, {"HSET", "doomed", std::to_string(field), "a-doomed-value"}), "1");
+  }
+  RunUntilBeforeADeadline(45s);
+  ASSERT_EQ(cluster_.Do(0, {"SET", "doomed", "a string"}), "OK");
+  cluster_.world().RunFor(40s);
+  ASSERT_THAT(cluster_.Search("a-doomed-value"), testing::Not(testing::IsEmpty()));
+  const std::string large(kValueBytes, 'v');
+  for (std::size_t field = 0; field < kValues; ++field)
+    ASSERT_EQ(cluster_.Do(0, {"HSET", "hash", std::to_string(field), large}), "0");
+  EXPECT_LT(WorstLateness(5s + schedule::Allowance(kN)), schedule::Allowance(kN));
+  EXPECT_THAT(cluster_.Search("a-doomed-value"), testing::IsEmpty());
+  EXPECT_EQ(cluster_.Do(0, {"HGET", "hash", "1999"}), kept);
+  EXPECT_EQ(cluster_.Do(0, {"HSTRLEN", "hash", "0"}), std::to_string(kValueBytes));
 }
 
 TEST_F(SlowWorkers, AreRememberedByEachNewPrimary) {
@@ -200,14 +271,12 @@ TEST_F(SlowWorkers, AreRememberedByEachNewPrimary) {
   EXPECT_LT(worst, schedule::Allowance(kN));
 }
 
-// Nothing foretells the first job that meets them.
-TEST_F(SlowWorkers, ThatWereFastBeforeMakeOnlyOneRewriteLateAndSlicesJoinAgainAfterThem) {
+TEST_F(SlowWorkers, ThatWereFastBeforeMakeNoRewriteLateAndSlicesJoinAgainAfterThem) {
   Load();
   cluster_.world().RunFor(5 * kN);
-  ASSERT_EQ(Slices(), 1);
+  ASSERT_LE(Slices(), 6);
   SetSpeed(kSlow);
-  AwaitRewrite();
-  EXPECT_LT(WorstLateness(4 * kN), schedule::Allowance(kN));
+  EXPECT_LT(WorstLateness(5 * kN), schedule::Allowance(kN));
   const std::size_t cut = Slices();
 
   SetSpeed(0);
