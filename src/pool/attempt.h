@@ -53,6 +53,7 @@ class Attempt {
   // Fails as Client::Run does.
   Task<Result<Outcome>> Run(Offer offer);
   [[nodiscard]] Progress& progress() { return *progress_; }
+  [[nodiscard]] bool got_wrong_patch() const { return output_.got_wrong_patch(); }
 
  private:
   friend struct Line;

@@ -1,8 +1,11 @@
 #include "pool/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <bit>
 
+#include "base/rare.h"
 #include "schedule/measures.h"
 
 namespace neap::pool {
@@ -43,7 +46,15 @@ Task<Result<Outcome>> Client::Run(Job job) {
     turn = co_await gate.Acquire(claimed + claim.due_in);
   }
   Placement placement(commons_, job, claimed);
-  co_return co_await placement.Run();
+  Result<Outcome> outcome = co_await placement.Run();
+  if (outcome || !placement.got_wrong_patch() || commons_.runtime.format() < Format::kV5) {
+    co_return outcome;
+  }
+  Rare<"pool: a job fell back to whole files">();
+  spdlog::warn("{}, so its job is done again without copies", outcome.error().message);
+  job.plan.whole_files = true;
+  Placement again(commons_, job, claimed);
+  co_return co_await again.Run();
 }
 
 bool Client::HeldBack(const Job& job) const {

@@ -1,5 +1,5 @@
-// pool/client.h: a host's side of the pool. It makes one attempt at one job; retrying is up to the
-// caller.
+// pool/client.h: a host's side of the pool. It makes one attempt at one job, and one more for whole
+// files if a patch was wrong. Any other retrying is up to the caller.
 #pragma once
 
 #include <map>

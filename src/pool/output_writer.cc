@@ -74,6 +74,7 @@ Task<Result<table::Assembled>> OutputWriter::Assemble(table::Piece piece) {
   if (made.error().kind == ErrorKind::kDamaged) co_await inputs_.Inspect(patch);
   if (inputs_.error()) co_return Failure(*inputs_.error());
   Rare<"pool: a wrong patch was refused">();
+  got_wrong_patch_ = true;
   co_return Fail(ErrorKind::kUnavailable, "worker {} sent a patch that makes the wrong bytes",
                  worker_);
 }

@@ -26,6 +26,8 @@ class OutputWriter {
   Task<Result<std::vector<Output>>> Finish();
   // The first failure, after which nothing more is stored.
   [[nodiscard]] const Result<>& health() const { return health_; }
+  // Whether that was a patch that makes the wrong bytes of sound inputs.
+  [[nodiscard]] bool got_wrong_patch() const { return got_wrong_patch_; }
 
  private:
   Task<> TakeTurn(table::Piece piece, Promise<Result<table::SymbolSet>> written);
@@ -43,6 +45,7 @@ class OutputWriter {
   Address worker_;
 
   Result<> health_;
+  bool got_wrong_patch_ = false;
   std::size_t queued_ = 0;
   Signal dequeued_;
   Semaphore turn_{1};

@@ -227,6 +227,7 @@ Result<Outcome> Placement::Conclude(std::unique_ptr<Try> ended) {
     const std::size_t sharing = std::max(company_, commons_.placements);
     outcome->timing = {ended->Spent(), ended->progress().held.total() / static_cast<int>(sharing)};
   }
+  got_wrong_patch_ = got_wrong_patch_ || ended->attempt->got_wrong_patch();
   ended->attempt.reset();
   if (outcome && outcome->bytes_per_s)
     commons_.speeds.Add(*outcome->bytes_per_s, commons_.runtime.Now());

@@ -31,6 +31,7 @@ class Placement {
 
   // As Client::Run.
   Task<Result<Outcome>> Run();
+  [[nodiscard]] bool got_wrong_patch() const { return got_wrong_patch_; }
 
  private:
   class Try;
@@ -52,6 +53,7 @@ class Placement {
   Offer offer_;
   int moves_ = 0;  // Each doubles the time that the next worker is given, in case all are slow.
   int rescues_ = 0;
+  bool got_wrong_patch_ = false;
   Signal ended_;
   std::unique_ptr<Try> current_;
   Scope scope_;

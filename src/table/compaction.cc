@@ -105,7 +105,7 @@ std::size_t WindowBytes(const Plan& plan, const Sweep& run, const Sweeps& runs, 
 Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs,
                      std::size_t& spare_bytes) {
   for (const auto& run : runs) {
-    const bool lends = style.Takes(run->outline().style);
+    const bool lends = !plan.whole_files && style.Takes(run->outline().style);
     const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
     std::vector<Depth> depths(run->sections().size(), touched);
     if (lends) {

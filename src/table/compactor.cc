@@ -88,7 +88,7 @@ void Compactor::TakeFromLeader() {
 
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
-  if (run.cursor->at() != 0 || !run.same_style) return false;
+  if (run.cursor->at() != 0 || !run.same_style || plan_.whole_files) return false;
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite && line.tombstones > 0) return false;
   if (!plan_.MayCopy(line.extent.size_bytes) || !Within(line.last_key, limit)) return false;

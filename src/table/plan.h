@@ -11,6 +11,8 @@
 namespace neap::table {
 
 struct Plan {
+  static constexpr std::size_t kFieldsInV4 = 7;
+
   enum class Kind : std::uint8_t {
     // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
     // turns expired entries into tombstones.
@@ -42,6 +44,8 @@ struct Plan {
   std::size_t piece_bytes = kMiB;
   // unless more than this would have to travel.
   std::size_t message_bytes = kMiB;
+  // From format 5: the patches have every byte of the outputs, and copy none from the inputs.
+  bool whole_files = false;
 };
 
 }  // namespace neap::table

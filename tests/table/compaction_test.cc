@@ -131,6 +131,12 @@ TEST_F(CompactionTest, MergesAndRewritesMatchTheModel) {
     ASSERT_EQ(ReadAll(bench_.Compact(plan, {inputs}).value()), Live(expected));
     ASSERT_EQ(bench_.paced_bytes, input_bytes);
 
+    Plan whole = plan;
+    whole.whole_files = true;
+    bench_.tamper = [](Piece& piece) { EXPECT_TRUE(piece.patch.excerpts.empty()); };
+    ASSERT_EQ(ReadAll(bench_.Compact(whole, {inputs}).value()), Live(expected));
+    bench_.tamper = nullptr;
+
     plan.kind = Plan::Kind::kMerge;
     const std::vector<Bytes> files = bench_.Compact(plan, {inputs}).value();
     ASSERT_THAT(files, SizeIs(1));

@@ -1,5 +1,4 @@
 // The pool's only worker sends wrong patches, and goes on doing so.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -68,7 +67,7 @@ TEST_F(TheOnlyWorker, PurgesOnTimeWhileItsPatchesAreRight) {
   EXPECT_TRUE(Purged());
 }
 
-TEST_F(TheOnlyWorker, ShouldSendWholeFilesOnceItsPatchesAreRefused) {
+TEST_F(TheOnlyWorker, SendsWholeFilesOnceItsPatchesAreRefused) {
   Node& worker = *cluster.workers().front();
   worker.garbling = true;
   ASSERT_NO_FATAL_FAILURE(StoreAndDelete());
@@ -76,13 +75,8 @@ TEST_F(TheOnlyWorker, ShouldSendWholeFilesOnceItsPatchesAreRefused) {
     return rare_count<"pool: a wrong patch was refused">;
   };
   const std::uint64_t before = refusals();
-  world.RunFor(10 * kInterval);
+  world.RunFor(kInterval + schedule::Allowance(kInterval));
   EXPECT_GT(refusals(), before);
-  const bool purged = Purged();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(purged) << "bug 21.100", "bug 21.100");
-
-  worker.garbling = false;
-  world.RunFor(3 * kInterval);
   EXPECT_TRUE(Purged());
 }
 
