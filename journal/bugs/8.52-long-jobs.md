@@ -77,7 +77,7 @@ In the test, the only worker falls to 1.2 MiB/s five seconds before 24 MiB are d
 
 Three things were added to what that work had:
 
-- A burst that comes after the safe moment is left out if it would be late at the low speed, and not only at the measured one.
+- A burst that comes after the safe moment is left out if it would be late at the low speed, and not only at the measured one. Its flush then folds nothing either.
 - A new primary leaves a slice whose safe moment has passed for its turn, even after a handover. Otherwise a rolling upgrade would split most of a fleet at once.
 - A split that was planned before the pool was paused does not run in the pause.
 

@@ -10,6 +10,7 @@
 #include "engine/run_builder.h"
 #include "engine/stacking.h"
 #include "engine/writes.h"
+#include "schedule/slowdown.h"
 
 namespace neap::engine {
 namespace {
@@ -151,8 +152,10 @@ Task<Result<>> Intake::Settle(Place place, Excerpt excerpt, LogIndex ahead_index
   }
   newer.top_runs = newer.runs.size();
   // A burst stays apart from older writes, so that a rewrite can leave it out.
+  const Duration allowance = schedule::Allowance(context_.settings.interval);
+  const schedule::Slowdown slowdown{tree_.size_bytes(), context_.settings.interval};
   const bool burst = newer.excerpt.Holds(
-      JobSizeOf(context_).BytesWithin(schedule::Allowance(context_.settings.interval) / 2));
+      std::min(JobSizeOf(context_).BytesWithin(allowance / 2), slowdown.BytesWithin(allowance)));
   std::size_t folded =
       options_.fold && (owed || has_news) && !burst ? CountFolded(slice, stack.runs) : 0;
   // A fold leaves out what lies beyond the slice's bounds.
