@@ -258,8 +258,10 @@ TEST_F(PoolTest, AnInputThatChangesBeforeItIsPatchedFailsTheJob) {
   StartWorker(AddMachine());
   const Bytes file = table::Build({{{"key", {table::Noise(random_, 9000)}}}});
   const Input input{std::make_shared<FickleSource>(file), Checksum(file.view())};
-  EXPECT_THAT(Do({.claim = {kDb}, .slices = {{input}}}).error().message,
-              testing::HasSubstr("makes the wrong bytes"));
+  const std::uint64_t refusals = rare_count<"pool: a wrong patch was refused">;
+  // The second attempt, for whole files, finds what is to blame.
+  EXPECT_EQ(Do({.claim = {kDb}, .slices = {{input}}}).error().kind, ErrorKind::kDamaged);
+  EXPECT_EQ(rare_count<"pool: a wrong patch was refused">, refusals + 1);
   EXPECT_THAT(SettledPaths(), IsEmpty());
 }
 
