@@ -246,19 +246,29 @@ class Upload {
     co_return chunk;
   }
 
-  // To the first whose disk takes it.
+  // To the first whose disk takes it. If that one does not come to lead, the next has a turn.
   Task<Result<>> SendToAMember(const DatabaseView& view) {
+    constexpr Duration kTurn = 5s;
     NEAP_CO_TRY(co_await password_.Renew(id_));
     const host::Import import{id_, image_, asked_ ? id_ : DbId{}};
     Result<> refused;
-    for (const NodeName& member : view.record.wanted) {
+    if (turn_ends_ && cluster_.runtime().Now() >= *turn_ends_) {
+      turn_ends_.reset();
+      ++turns_;
+    }
+    const std::vector<NodeName>& members = view.record.wanted;
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      const NodeName& member = members[(turns_ + i) % members.size()];
       if (view.Unseen(member)) continue;
       NEAP_CO_LET(const auto channel, co_await Dial(cluster_, member, &handlers_));
       sent_.clear();
       sent_bytes_ = 0;
       const Result<rpc::Done> taken =
           co_await WhileAlive(cluster_, member, channel->Call(import, kLongCall));
-      if (taken) co_return {};
+      if (taken) {
+        if (!turn_ends_) turn_ends_ = cluster_.runtime().Now() + kTurn;
+        co_return {};
+      }
       if (taken.error().kind != ErrorKind::kSystem) co_return Failure(taken.error());
       if (refused) refused = Failure(taken.error());
     }
@@ -273,6 +283,8 @@ class Upload {
   std::uint64_t total_bytes_;
   DbId id_{};
   bool asked_ = false;
+  std::size_t turns_ = 0;
+  std::optional<Uptime> turn_ends_;
   std::map<FileId, std::uint64_t> sent_;  // How far into each.
   std::uint64_t sent_bytes_ = 0;
   rpc::Handlers handlers_;

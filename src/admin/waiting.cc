@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/messages.h"
+#include "control/steward.h"
 #include "host/images.h"
 
 namespace neap::admin {
@@ -33,6 +34,39 @@ Task<Result<>> CheckMayGetItsData(Cluster& cluster, const DatabaseView& view) {
                  record.name, view.WhyNotServing());
 }
 
+// Why the host is not to lead or be waited for at present. Empty if it is.
+std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
+  const auto replica = view.replicas.find(host);
+  if (replica == view.replicas.end()) return "";
+  const replication::Condition& condition = replica->second.condition;
+  if (condition.failing) return "has a disk that keeps failing";
+  if (condition.slow) return "has stepped aside for being slow";
+  if (condition.stranded) return "can't reach the pool";
+  return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
+}
+
+// Whether nothing is outstanding but a handover to a host that is not to lead at present.
+bool IsWholeUnderAStandIn(DatabaseView view) {
+  std::vector<NodeName>& wanted = view.record.wanted;
+  const auto stand_in = std::ranges::find(wanted, view.record.config.primary);
+  if (stand_in == wanted.end() || Reluctance(view, wanted.front()).empty()) return false;
+  std::iter_swap(wanted.begin(), stand_in);
+  return Outstanding(view).empty();
+}
+
+// A new member that has no primary, and can't reach the catalog, counts as away.
+Task<> NoteCutOff(Cluster& cluster, DatabaseView& view) {
+  for (const NodeName& host : view.record.wanted) {
+    const auto replica = view.replicas.find(host);
+    if (!view.serving() || view.Unseen(host) ||
+        (replica != view.replicas.end() && replica->second.role != host::Role::kNone))
+      continue;
+    if ((co_await cluster.Call(host, control::IsCutOff{}, control::IsCutOff::kLimit))
+            .value_or(false))
+      view.away.push_back(host);
+  }
+}
+
 Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                                     const std::optional<NodeName>& primary) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -43,7 +77,9 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
     co_return Fail(ErrorKind::kInvalid, "'{}' has since been sent to {}", record.name,
                    record.wanted.front());
   }
-  if (const std::string outstanding = Outstanding(view); !outstanding.empty()) {
+  if (record.origin && !primary) co_await NoteCutOff(cluster, view);
+  const std::string outstanding = Outstanding(view);
+  if (!outstanding.empty() && (primary || !IsWholeUnderAStandIn(view))) {
     co_return NotYet("{}: {}", record.name, outstanding);
   }
   if (primary && record.config.primary != *primary)
@@ -65,17 +101,6 @@ Task<Result<>> CheckHeard(Cluster& cluster, const Database& changed, Database& l
   co_return NotYet("the change to '{}' is stored, but is not in force: its primary, {}, {}",
                    changed.name, primary,
                    away ? "does not answer" : "has yet to hear of it from etcd");
-}
-
-// Why the host is not to lead or be waited for at present. Empty if it is.
-std::string_view Reluctance(const DatabaseView& view, const NodeName& host) {
-  const auto replica = view.replicas.find(host);
-  if (replica == view.replicas.end()) return "";
-  const replication::Condition& condition = replica->second.condition;
-  if (condition.failing) return "has a disk that keeps failing";
-  if (condition.slow) return "has stepped aside for being slow";
-  if (condition.stranded) return "can't reach the pool";
-  return condition.unproven ? "has died several times in a row, and must stay up for a while" : "";
 }
 
 }  // namespace
