@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/messages.h"
+#include "control/steward.h"
 #include "host/images.h"
 
 namespace neap::admin {
@@ -58,6 +59,19 @@ void ExcuseTheReluctant(DatabaseView& view) {
   }
 }
 
+// A new member that has no primary, and can't reach the catalog, counts as away.
+Task<> NoteCutOff(Cluster& cluster, DatabaseView& view) {
+  for (const NodeName& host : view.record.wanted) {
+    const auto replica = view.replicas.find(host);
+    if (!view.serving() || view.Unseen(host) ||
+        (replica != view.replicas.end() && replica->second.role != host::Role::kNone))
+      continue;
+    if ((co_await cluster.Call(host, control::IsCutOff{}, control::IsCutOff::kLimit))
+            .value_or(false))
+      view.away.push_back(host);
+  }
+}
+
 Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
                                     const std::optional<NodeName>& primary) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -68,6 +82,7 @@ Task<Result<Database>> CheckServing(Cluster& cluster, DbId id,
     co_return Fail(ErrorKind::kInvalid, "'{}' has since been sent to {}", record.name,
                    record.wanted.front());
   }
+  if (record.origin && !primary) co_await NoteCutOff(cluster, view);
   if (!primary) ExcuseTheReluctant(view);
   if (const std::string outstanding = Outstanding(view); !outstanding.empty()) {
     co_return NotYet("{}: {}", record.name, outstanding);
