@@ -19,7 +19,7 @@ Such a host must still fetch each rewrite's files and free the old ones, and eac
 | --- | --- | --- | --- | --- |
 | it stayed (s) | 7.9 | 9.3 | 16.8 | 29.4 |
 
-At 20 minutes, the shortest interval that is promised on slow disks, the slowest of these was in time. So nothing was changed. The tests are `AHostThatStaysSlow.*`.
+At 20 minutes, the shortest interval that is promised on slow disks, the slowest of these was in time. So nothing was changed. The tests are `AHostThatStaysSlow.*`. [Worse faults](23.130-slowness-at-twenty-minutes.md) are late there too.
 
 ## 11.13
 

@@ -1,0 +1,96 @@
+// Deadlines at the shortest interval that is promised, beside disks and links that stay slow.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "tests/host/cluster.h"
+#include "tests/host/shortest_interval.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kN = kShortestPromisedInterval;
+
+class LastingSlowness : public testing::Test {
+ protected:
+  // Twenty keys make a slice.
+  void Load(std::size_t keys) {
+    keys_ = keys;
+    cluster.Change([](catalog::Database& record) { record.settings.slice_bytes = 4 * kKiB; });
+    cluster.Fill(0, keys, "secret");
+    cluster.Change([](catalog::Database& record) { record.settings.interval = kN; });
+    world.RunFor(2 * kN);
+  }
+
+  // Of any host's own copy, old files included, while thirty keys are written after each `gap`.
+  Duration WorstLateness(Duration span, Duration gap) {
+    Duration worst{};
+    int written = 0;
+    for (const Instant end = world.WallTime() + span; world.WallTime() < end;) {
+      std::vector<std::string> words = {"MSET"};
+      for (int key = 0; key < 30; ++key) {
+        words.push_back(fmt::format("key-{}", world.random().Below(keys_)));
+        words.push_back(fmt::format("{:0200}", world.random().Next()));
+      }
+      if (cluster.Do(1, words) == "OK") ++written;
+      for (Duration waited{}; waited < gap; waited += 1s) {
+        world.RunFor(1s);
+        for (std::size_t host = 0; host < claims_.size(); ++host) {
+          Instant& claim = claims_.at(host);
+          claim = std::max(claim, cluster.replica(host).store().PurgedThrough().value_or(claim));
+          worst = std::max(worst, world.WallTime() - claim - kN);
+        }
+      }
+    }
+    EXPECT_GT(written, span / gap / 2);
+    return worst;
+  }
+
+  void SlowAllDisks(Duration latency) {
+    for (std::size_t host = 0; host < 3; ++host)
+      cluster.machine(host).disk().conditions().latency = {latency, 2 * latency};
+  }
+
+  Cluster cluster;
+  sim::World& world = cluster.world();
+
+ private:
+  std::size_t keys_ = 0;
+  std::array<Instant, 3> claims_{};  // A host that has just started makes none.
+};
+
+// With three hosts it can't be replaced, so it must purge its own copy too.
+TEST_F(LastingSlowness, OfThePrimarysSyncsMakesNoPurgeLate) {
+  Load(300);
+  cluster.machine(0).disk().conditions().sync_latency = {2s, 2s};
+  EXPECT_LT(WorstLateness(2 * kN, 8s), schedule::Allowance(kN));
+}
+
+TEST_F(LastingSlowness, NorDoPacketsThatAreHeldUp) {
+  Load(300);
+  cluster.machine(0).network().conditions().latency = {1ms, 100ms, 0.03, 1500ms};
+  EXPECT_LT(WorstLateness(2 * kN, 8s), schedule::Allowance(kN));
+}
+
+TEST_F(LastingSlowness, NorShouldSyncsOfEightSeconds) {
+  Load(300);
+  cluster.machine(0).disk().conditions().sync_latency = {8s, 8s};
+  const Duration late = WorstLateness(kN, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.130", "bug 23.130");
+}
+
+TEST_F(LastingSlowness, NorShouldRoundTripsOfTwoSeconds) {
+  Load(300);
+  cluster.machine(0).network().conditions().latency = {1s, 1s};
+  const Duration late = WorstLateness(kN, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.130", "bug 23.130");
+}
+
+TEST_F(LastingSlowness, NorShouldDisksThatAllTakeATenthOfASecond) {
+  Load(8000);
+  SlowAllDisks(100ms);
+  const Duration late = WorstLateness(2 * kN, 8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.131", "bug 23.131");
+}
+
+}  // namespace
+}  // namespace neap::host
