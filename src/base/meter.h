@@ -67,6 +67,8 @@ class Meter {
   virtual void Spend(std::size_t /*cost*/) {}
   // What a limit on operations counts, however long that took.
   virtual void NoteRead(std::size_t /*keys*/, std::size_t /*bytes*/) {}
+  // What a command read does not count if it will be sent again.
+  virtual void EndCommand(bool /*sent_again*/) {}
   // What it has spent since it last began.
   [[nodiscard]] virtual std::size_t spent() const { return 0; }
   // ShouldRest says yes sooner. It is for work that loses nothing by being interrupted.

@@ -128,6 +128,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
     if (!call.PayForReply(0) || meter.starved()) co_return Meter::Starved();
 
     const bool out_of_room = std::exchange(call.out_of_room, false);
+    meter.EndCommand(/*sent_again=*/out_of_room);
     if (out_of_room && call.may_be_left) {
       call.reply.Rewind(call.reply_start);
       break;

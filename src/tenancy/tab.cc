@@ -60,7 +60,7 @@ Claim Tab::Keep(std::size_t bytes) {
 }
 
 void Tab::Begin() {
-  usage_ = {};
+  usage_ = earlier_usage_ = {};
   used_bytes_ = 0;
   if (!std::exchange(awaited_memory_, false)) spoiled_ += spent();
   spent_before_ = pace_.spent();

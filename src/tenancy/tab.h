@@ -24,6 +24,10 @@ class Tab final : public Meter {
     usage_.keys += keys;
     usage_.read_bytes += bytes;
   }
+  void EndCommand(bool sent_again) override {
+    if (sent_again) usage_ = earlier_usage_;
+    earlier_usage_ = usage_;
+  }
   [[nodiscard]] std::size_t spent() const override { return pace_.spent() - spent_before_; }
   [[nodiscard]] bool MustRest() override { return pace_.Exceeds(Turns::kLoneSlice); }
   [[nodiscard]] bool ShouldRest() override { return pace_.Exceeds(Turns::kSharedSlice); }
@@ -61,6 +65,7 @@ class Tab final : public Meter {
   std::size_t spoiled_ = 0;
   bool awaited_memory_ = false;  // Since it last began.
   Usage usage_;
+  Usage earlier_usage_;  // Before the current command.
   bool rested_ = false;
   std::optional<Window::Place> logged_;
   std::optional<Turns::RightOfWay> right_of_way_;
