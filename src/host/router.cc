@@ -51,6 +51,22 @@ Task<Result<Semaphore::Permit>> AwaitOpen(tenancy::Window& window) {
   co_return co_await window.AwaitOpen(kForwardedBytes);
 }
 
+// Among the tenant's large batches.
+Task<Result<>> TakePlace(io::Runtime& runtime, tenancy::Share& share, std::size_t bytes,
+                         NodeName host, std::optional<tenancy::Window::Place>& place) {
+  Result<Semaphore::Permit> first;
+  if (!share.forwarded.open(kForwardedBytes)) {
+    first = co_await io::WithTimeout(runtime, tenancy::kMemoryPatience, AwaitOpen(share.forwarded));
+  }
+  if (!first) {
+    share.account->NoteRefusal(tenancy::Want::kTime);
+    co_return Fail(ErrorKind::kUnavailable, "too many of its large requests are on their way to {}",
+                   host);
+  }
+  place.emplace(share.forwarded, bytes);
+  co_return {};
+}
+
 template <class T>
 Task<bool> Await(Task<T> task, T& result) {
   result = co_await std::move(task);
@@ -496,18 +512,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   std::optional<tenancy::Window::Place> place;
   if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
       bytes > kLargeBatchBytes) {
-    tenancy::Share& share = *tenant.share();
-    Result<Semaphore::Permit> first;
-    if (!share.forwarded.open(kForwardedBytes)) {
-      first = co_await io::WithTimeout(context_.runtime, tenancy::kMemoryPatience,
-                                       AwaitOpen(share.forwarded));
-    }
-    if (!first) {
-      share.account->NoteRefusal(tenancy::Want::kTime);
-      co_return Fail(ErrorKind::kUnavailable,
-                     "too many of its large requests are on their way to {}", host);
-    }
-    place.emplace(share.forwarded, bytes);
+    NEAP_CO_TRY(co_await TakePlace(context_.runtime, *tenant.share(), bytes, host, place));
   }
   // Over a link, so that a frozen primary is given up as soon as its backups give it up.
   const std::shared_ptr<replication::Link> link = context_.links.To(host);

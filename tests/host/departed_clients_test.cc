@@ -149,7 +149,7 @@ TEST_F(DepartedClients, AWriteThatWaitedForTheClocksUndoesNoNewerOne) {
 
 TEST_F(DepartedClients, NorDoesOneWhoseCallBackIsAnsweredSlowly) {
   Tenant later(cluster_, laptop_, 0);
-  cluster_.machine(3).network().conditions().latency = {200ms, 200ms};
+  cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
   {
     Tenant client(cluster_, laptop_, 3);
     ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
