@@ -103,7 +103,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 13.x, 14.x | faults under load, and ordinary use that was slow or stuck |
 | 15.x to 17.x | found in [work that has not been released](refused-work.md) |
 | 20.x | found in 0.4 |
-| 21.x, 22.x | found while those were being fixed |
+| 21.x to 23.x | found while those were being fixed |
 
 ## Checking
 
@@ -118,6 +118,10 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Clocks and confirmed reads](checks-of-format-4-time.md) | Step and stop the clocks of real processes | Four faults mended, one that stays, and three tests made strict again |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |
+| [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
+| [A strict audit](strict-audit.md) | Call nothing held that was not exercised, and judge by the promised figures | 104 of 145 promises are tried, and the rest name their tests |
+| [The weakened promises](weakened-promises.md) | Read each exception again | A verdict on each of 22 |
+| [An ideal scheduler](ideal-scheduler.md) | Let it take over the runs that miss their aims | It meets them all, so those are bugs |
 | [What the journal had admitted](admitted-bugs.md) | Read each argument again, as one who doubts it | Three fixes |
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |

@@ -20,16 +20,18 @@ That work adds to format 4, which has since been released without it. It will ne
 | 17.62 | Found again, and fixed as 21.50 |
 | 13.2 to 13.6, 11.41, 14.3 | Carried over, and built on where it had missed its aims. Each has a page in `bugs/` |
 | [11.104](bugs/11.103-large-set-algebra.md), [14.2](bugs/14.2-superseded-writes.md) | Fixed in other ways |
-| 8.52 | **Not yet carried over.** Its `journal/bugs/8.52-long-jobs.md` has cures, one of which adds to the manifest |
+| [8.52](bugs/8.52-long-jobs.md) | Carried over and built on. Jobs that suddenly fall below 2 MiB/s are still late |
 | 14.4, 14.5 | Only slow, so their cures wait with the rest of that work |
-| 15.93, 16.85: a restore waits for a host that is cut off, or on probation | Not yet tried on 0.4. The code that it mended is older than the archive |
-| 17.20, 17.60, 17.61, 17.63, 17.64, 16.170 to 16.172: peaks of 2.01, and the costs of 1,200 hosts | Open there, and not yet tried on 0.4, which probably has them |
+| [15.93, 16.85](bugs/15.93-a-first-host-that-cannot-lead.md) | Shown here too, and carried over |
+| 17.20: peaks of 2.01 | It has no fix there. Its seeds were not replayed, but the scheduler is the same, so it is very likely here too |
+| 17.60, 17.61, 17.64, 16.170 to 16.172: the costs of 1,200 hosts | They have no fix there. They need many machines, and were not tried. `status` still asks 128 nodes at once, the suspected cause of 17.60 |
+| 17.63 | It has no fix there, and was only read for. `db create` still fails at once if no host has registered yet |
 | 16.161: late rewrites on a starved machine, at an interval of 8 s | Its experiment showed the same of 0.3 |
 
 **16.175 is not in 0.4.** It was a member of a round of requests that was cancelled while its read went on, and 0.4 has no rounds.
 Its test, `test_forwarded_floods_on_large_values_that_are_not_cached`, passes without its fix, and is kept.
 
-**Seed 11009960** was replayed on 15675624. The simulation had made the pool's only worker garble its patches for good, and no job falls back to a whole file. That is 21.100 here.
+**Seed 11009960** was replayed on 15675624. The simulation had made the pool's only worker garble its patches for good, and no job fell back to a whole file. That is 21.100 here, and is fixed.
 
 ## Open in that work alone
 
@@ -39,7 +41,7 @@ Its test, `test_forwarded_floods_on_large_values_that_are_not_cached`, passes wi
 | 11012951 | A field was served after its end. Untraced |
 | 11004398, 11006025 | A lasting fault stopped writes; an abort in the simulation's `markers.cc`. Untraced, so it is not known whether 0.4 has their causes |
 | `test_splits_lose_nothing_and_leave_nothing_behind` | Now and then a split is refused since a host "would need 0B more" and "has 0B to spare". This caused the last refusal |
-| 17.120 | A host with 1 GiB runs out of memory under bulk writes, where 0.3 did not. Not tried on 0.4 |
+| 17.120 | A host with 1 GiB runs out of memory under bulk writes, where 0.3 did not. A small trial of 7af6fb2b did not show it: with such a host's settings but no cgroup, it peaked at 620 MB, and 0.3 at 450 |
 | 16.76 | An overload collapses, above all over TLS |
 | 15.1, 17.121 | Beside a flood, a quiet tenant's p99 is 1.6 times that of 0.3 |
 | 17.2, 16.173 | New commands fail until an upgrade is finished; a restart costs the archive 11 requests for each database |

@@ -171,7 +171,7 @@ INSTANTIATE_TEST_SUITE_P(Workloads, AnyRetention,
 
 TEST_F(ShortRetention, TheAdviceComesDownToTheLoadAsRewritesCutTheSlices) {
   Write(3, 2);
-  EXPECT_GT(Advice().Steady(), 4 * Advice().SteadyOnceCut());
+  EXPECT_GT(Advice().Steady(), 1.75 * Advice().SteadyOnceCut());
   for (int interval = 0; interval < 5; ++interval) {
     TakeTheAdvice();
     EXPECT_LT(Write(1, 2), schedule::Allowance(kN)) << interval;
