@@ -27,4 +27,5 @@ A write that is slow and has been passed costs its database a round trip to its 
 A client whose end is behind unread input counts as present, unless its write took 0.8 s to cross.
 
 **The tests** are `DepartedClients.AWriteThatWaitedForTheClocksUndoesNoNewerOne` and `NorDoesOneWhoseCallBackIsAnsweredSlowly`.
+`NorDoesOneWhoseCloseIsBehindMuchInput` and `NorDoesOneThatIsForwardedBeforeFormat5` are the expected failures. To refuse every passed write with input behind it would fail bulk loads, as in 22.191.
 The simulation and the audit allow a write whose connection broke to land later.

@@ -97,6 +97,8 @@ class Attempt final : public Transaction, public internal::Linked {
   void AppendReadHashes(std::vector<std::uint32_t>& hashes) const {
     for (const KeyRead& read : key_reads_) hashes.push_back(read.hash);
   }
+  // Other than the members of a collection, whose key it has read.
+  [[nodiscard]] bool scanned_keys() const { return !scanned_.empty(); }
   [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
   [[nodiscard]] bool has_ready_keys() const override { return sleepers_.lines().has_ready_keys(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {

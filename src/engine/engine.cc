@@ -106,6 +106,13 @@ struct Engine::Parts {
         Journal& journal)
       : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
+  // When a write's client was last looked for. For a forwarded one, that is first as it comes.
+  struct Looked {
+    Uptime at;
+    // `empty_writes` as it was then, if the write has since kept its place among the writers.
+    std::optional<std::uint64_t> empty_writes;
+  };
+
   Task<Result<LogIndex>> Try(Intent intent, Body body);
   void Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const;
   [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
@@ -115,7 +122,8 @@ struct Engine::Parts {
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, const Intent& intent);
   [[nodiscard]] RecentWrites::Keys WrittenKeys(const Attempt& attempt) const;
-  [[nodiscard]] bool MustLookForClient(Attempt& attempt, const Fence* fence) const;
+  [[nodiscard]] bool MustLookForClient(Attempt& attempt, const Fence* fence,
+                                       const Looked& looked) const;
   LogIndex Append(Attempt& attempt);
   LogIndex LastToAwait(const Attempt& attempt);
   void Absorb(LogIndex index, Instant time, Bytes writes);
@@ -130,6 +138,7 @@ struct Engine::Parts {
   Tree tree{context};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
+  std::uint64_t empty_writes = 0;  // Those that found nothing to change, and so needed no turn.
   Loners loners{context.shared.runtime};
   // Its transactions are never slowed, so they wait in none of the later parts.
   Orphans orphans{context, memtables, tree,
@@ -257,8 +266,12 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
+  Looked last_look{.at = context.shared.runtime.Now()};
   for (bool first = true;; first = false) {
-    if (series.hold == Hold::kNobody) turn.Give();
+    if (series.hold == Hold::kNobody) {
+      turn.Give();
+      last_look.empty_writes.reset();
+    }
     if (series.hold != Hold::kNobody && !turn.held()) co_await turn.Take(writers);
     while (!turn.held() && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
@@ -301,9 +314,11 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
         large = false;
         if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
         if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
-      } else if (verdict.step == kLog && !looked && MustLookForClient(attempt, intent.fence)) {
+      } else if (verdict.step == kLog && !looked &&
+                 MustLookForClient(attempt, intent.fence, last_look)) {
         looked = run.awaited_clocks = true;  // It is a wait after its work, as that is.
         NEAP_CO_TRY(co_await intent.fence->LookForClient());
+        last_look = {context.shared.runtime.Now(), empty_writes};
       } else {
         break;
       }
@@ -383,12 +398,18 @@ RecentWrites::Keys Engine::Parts::WrittenKeys(const Attempt& attempt) const {
   return keys;
 }
 
-bool Engine::Parts::MustLookForClient(Attempt& attempt, const Fence* fence) const {
+bool Engine::Parts::MustLookForClient(Attempt& attempt, const Fence* fence,
+                                      const Looked& looked) const {
+  constexpr Duration kFreshLook = 100ms;
   if (fence == nullptr || !attempt.has_writes()) return false;
   const std::optional<Fence::Late> late = fence->late();
-  return late &&
-         (attempt.queue_work()->popped_bytes > 0 ||
-          recent_writes.MayHaveUsed(WrittenKeys(attempt), fence->request(), late->writes_before));
+  if (!late) return false;
+  // A write watches if its link may be slow, and there each look holds up the whole database.
+  const bool fresh = recent_writes.Watches(fence->request()) &&
+                     context.shared.runtime.Now() - looked.at < kFreshLook;
+  if (fresh && looked.empty_writes == empty_writes) return false;
+  return (!fresh && attempt.queue_work()->popped_bytes > 0) ||
+         recent_writes.MayHaveUsed(WrittenKeys(attempt), fence->request(), late->writes_before);
 }
 
 Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
@@ -401,13 +422,14 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
     if (fence != nullptr) fence->OnLogging();
   }
   if (intent.writes && !intent.upkeep) {
-    if (fence != nullptr && recent_writes.wants_keys()) recent_writes.Unwatch(fence->request());
+    if (!attempt.has_writes()) ++empty_writes;
     RecentWrites::Keys used;
     if (recent_writes.wants_keys()) {
       used = WrittenKeys(attempt);
       attempt.AppendReadHashes(used.hashes);
+      used.range = used.range || attempt.scanned_keys();
     }
-    recent_writes.Add(used);
+    recent_writes.Add(used, fence != nullptr ? fence->request() : 0);
   }
   attempt.TakeEffect();
   const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);

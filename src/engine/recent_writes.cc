@@ -12,22 +12,21 @@ constexpr std::size_t kMostHashes = 262'144;
 
 }  // namespace
 
-void RecentWrites::Add(const Keys& used) {
+void RecentWrites::Add(const Keys& used, std::uint64_t request) {
   ++count_;
   if (!wants_keys()) return;
+  const auto own = watches_.extract(request);
+  if (watches_.empty()) return hashes_.clear();
+  const std::uint64_t order = own ? own.mapped().order : watches_begun_;
   if (used.range) count_at_last_range_ = count_;
-  hashes_.insert(hashes_.end(), used.hashes.begin(), used.hashes.end());
+  for (const std::uint32_t hash : used.hashes) hashes_.push_back({hash, order});
   hashes_added_ += used.hashes.size();
   while (hashes_.size() > kMostHashes) hashes_.pop_front();
 }
 
 void RecentWrites::Watch(std::uint64_t request) {
-  watches_.try_emplace(request, Watching{runtime_.Now(), count_, hashes_added_});
+  watches_.try_emplace(request, Watching{runtime_.Now(), count_, hashes_added_, watches_begun_++});
   if (!expiry_.pending()) Expire();
-}
-
-void RecentWrites::Unwatch(std::uint64_t request) {
-  if (watches_.erase(request) > 0 && watches_.empty()) hashes_.clear();
 }
 
 bool RecentWrites::MayHaveUsed(const Keys& keys, std::uint64_t request, std::uint64_t count) const {
@@ -38,7 +37,9 @@ bool RecentWrites::MayHaveUsed(const Keys& keys, std::uint64_t request, std::uin
   if (count_at_last_range_ > watch.count || added > hashes_.size()) return true;
   const absl::flat_hash_set<std::uint32_t> own(keys.hashes.begin(), keys.hashes.end());
   return std::any_of(hashes_.end() - static_cast<std::ptrdiff_t>(added), hashes_.end(),
-                     [&](std::uint32_t hash) { return keys.range || own.contains(hash); });
+                     [&](const Use& use) {
+                       return use.order > watch.order && (keys.range || own.contains(use.hash));
+                     });
 }
 
 void RecentWrites::Expire() {

@@ -1,4 +1,5 @@
 // Clients that give up on a command and close their connections.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -19,6 +20,58 @@ class DepartedClients : public ::testing::Test {
     auto client = clients.begin();
     for (const auto& command : commands) client++->Send(command);
     world_.RunFor(2s);
+  }
+
+  // What a key holds, if a write of it that waited for the clocks was given up and then passed.
+  std::string AfterPassing(std::size_t host, int commands_behind) {
+    Tenant later(cluster_, laptop_, 0);
+    {
+      Tenant client(cluster_, laptop_, host);
+      EXPECT_EQ(client.Do({"SET", "k", "first"}), "OK");
+      for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Pause();
+      client.Send({"SET", "k", "old", "EX", "1000"});
+      world_.RunFor(50ms);
+      for (int i = 0; i < commands_behind; ++i) client.Send({"GET", std::string(1000, 'k')});
+      world_.RunFor(500ms);
+    }
+    later.Send({"SET", "k", "newer"});
+    world_.RunFor(150ms);
+    for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Resume();
+    EXPECT_EQ(later.Receive(), "OK");
+    world_.RunFor(5s);
+    return later.Do({"GET", "k"});
+  }
+
+  Task<> Repeat(std::size_t host, std::vector<std::string> command) {
+    redis::Client client(laptop_.runtime(), laptop_.network(), fmt::format("host-{}:1", host));
+    const auto logged_in = co_await client.LogIn("acme", "secret", 15s);
+    EXPECT_TRUE(logged_in);
+    while (true) {
+      client.Send(std::vector<std::string_view>(command.begin(), command.end()));
+      const Result<redis::Reply> reply = co_await client.Receive(15s);
+      EXPECT_TRUE(reply && reply->kind != redis::Reply::Kind::kError);
+      co_await io::Sleep(laptop_.runtime(), world_.random().Between(1ms, 50ms));
+    }
+  }
+
+  // The mean time of a write at the primary, while eight clients of a slow host repeat `command`.
+  Duration WriteBesideFarClients(const std::vector<std::string>& command) {
+    Tenant near(cluster_, laptop_, 0);
+    std::vector<std::string> push{"RPUSH", "jobs"};
+    push.resize(2000, "job");
+    EXPECT_FALSE(near.Do(push).starts_with('-'));
+    cluster_.machine(3).network().conditions().latency = {300ms, 300ms};
+    Scope far;
+    for (int i = 0; i < 8; ++i, world_.RunFor(130ms)) far.Spawn(Repeat(3, command));
+    world_.RunFor(6s);
+    constexpr int kWrites = 50;
+    Duration took{};
+    for (int i = 0; i < kWrites; ++i, world_.RunFor(50ms)) {
+      const Duration began = world_.elapsed();
+      EXPECT_EQ(near.Do({"SET", "mine", "1"}), "OK");
+      took += world_.elapsed() - began;
+    }
+    return took / kWrites;
   }
 
   Cluster cluster_{4};
@@ -160,6 +213,50 @@ TEST_F(DepartedClients, NorDoesOneWhoseCallBackIsAnsweredSlowly) {
   EXPECT_EQ(later.Do({"SET", "k", "newer"}), "OK");
   world_.RunFor(5s);
   EXPECT_EQ(later.Do({"GET", "k"}), "newer");
+}
+
+TEST_F(DepartedClients, NorDoesOneWhoseCloseIsBehindMuchInput) {
+  ASSERT_EQ(AfterPassing(0, 0), "newer");
+  const std::string value = AfterPassing(0, 4000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "newer") << "bug 23.1", "bug 23.1");
+}
+
+TEST_F(DepartedClients, NorDoesOneThatIsForwardedBeforeFormat5) {
+  for (std::size_t host = 0; host < 4; ++host)
+    cluster_.machine(host).runtime().set_format(Format::kV4);
+  ASSERT_EQ(AfterPassing(0, 0), "newer");
+  const std::string value = AfterPassing(3, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "newer") << "bug 23.1", "bug 23.1");
+}
+
+TEST_F(DepartedClients, ASlowWriteDoesNotUndoADeleteByPattern) {
+  Tenant later(cluster_, laptop_, 0);
+  cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
+  {
+    Tenant client(cluster_, laptop_, 3);
+    ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
+    world_.RunFor(2s);
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(600ms);
+  }
+  const std::string clear =
+      "for _, k in ipairs(redis.call('KEYS', 'k*')) do redis.call('DEL', k) end";
+  EXPECT_EQ(later.Do({"EVAL", clear, "0"}), "(nil)");
+  world_.RunFor(5s);
+  EXPECT_EQ(later.Do({"GET", "k"}), "(nil)");
+}
+
+TEST_F(DepartedClients, ThoseOfASlowHostThatShareAKeyHoldUpNobodyElse) {
+  EXPECT_LT(WriteBesideFarClients({"LPOP", "jobs"}), 40ms);
+  EXPECT_LT(WriteBesideFarClients({"INCR", "n"}), 40ms);
+}
+
+TEST_F(DepartedClients, NorIfAClientOfThePrimarySharesItToo) {
+  Scope producer;
+  producer.Spawn(Repeat(0, {"RPUSH", "jobs", "job"}));
+  const Duration took = WriteBesideFarClients({"LPOP", "jobs"});
+  EXPECT_LT(took, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 40ms) << "bug 23.70", "bug 23.70");
 }
 
 TEST_F(DepartedClients, OneThatStaysIsServedOverASlowLinkThoughItsKeyIsBusy) {
