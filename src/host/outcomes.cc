@@ -55,7 +55,7 @@ Task<Result<>> LocalFence::LookForClient() {
 }
 
 void KeepingFence::OnLogging() {
-  if (tag_.request == 0 && work_ != nullptr && work_->may_hold_job()) {
+  if (tag_.request == 0 && (from_worker() || (work_ != nullptr && work_->may_hold_job()))) {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
   if (tag_.request == 0) return;

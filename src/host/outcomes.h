@@ -48,6 +48,8 @@ class KeepingFence : public engine::Fence {
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
 
  private:
+  [[nodiscard]] virtual bool from_worker() const { return false; }
+
   replication::Replicas& replicas_;
   DbId db_;
   const std::string& result_;
@@ -69,6 +71,10 @@ class LocalFence final : public KeepingFence {
   Task<Result<>> LookForClient() override;
 
  private:
+  [[nodiscard]] bool from_worker() const override {
+    return caller_ != nullptr && caller_->is_worker();
+  }
+
   redis::Caller* caller_;
 };
 

@@ -26,8 +26,16 @@ bool IsWorkersKey(std::string_view key) {
   // Celery can put a prefix before all of its keys.
   return std::ranges::any_of(kRqWorkerKeys, [key](auto start) { return key.starts_with(start); }) ||
          key.ends_with("unacked_mutex") || key.ends_with(".pidbox") ||
-         key.substr(0, kKiB).find("_kombu.binding.") != std::string_view::npos;
+         key.ends_with("_kombu.binding.celeryev");
 }
+
+// Celery's workers declare these as they start, and its producers use them too.
+bool IsBinding(std::string_view key) {
+  return key.substr(0, kKiB).find("_kombu.binding.") != std::string_view::npos;
+}
+
+// In this Celery's workers record their jobs, and acknowledge them.
+bool IsJobIndex(std::string_view key) { return key.ends_with("unacked_index"); }
 
 bool IsAmong(std::span<const std::string_view> names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();
@@ -88,8 +96,9 @@ void NoteQueueWork(Call& call, const Signature& signature) {
   if (work == nullptr || call.transaction.written_bytes() == call.written_before) return;
   work->pipelined = work->pipelined || call.may_be_left;
   const std::string_view name = signature.name;
-  const bool by_worker = call.args.size() > 1 && IsWorkersKey(call.args[1]);
-  work->by_worker = work->by_worker || by_worker;
+  const std::string_view key = call.args.size() > 1 ? call.args[1] : "";
+  const bool by_worker = IsWorkersKey(key) || IsBinding(key);
+  work->by_worker = work->by_worker || by_worker || IsJobIndex(key);
   if (signature.access == Access::kGrow && !by_worker) {
     NoteGrowth(*work, name, call.args);
   } else if (IsAmong(kListPops, name)) {
@@ -120,7 +129,7 @@ bool IsWorkers(const Batch& batch, bool from_worker) {
     if (step.args.size() < 2) continue;
     if (step.args[0] == kAwaitStep) return false;  // It has no job yet.
     const std::string_view key = step.args[1];
-    workers = workers || IsWorkersKey(key) || key.ends_with("unacked_index");
+    workers = workers || IsWorkersKey(key) || IsJobIndex(key);
   }
   // A script may be what stopped the primary.
   return workers && !HasScript(batch);

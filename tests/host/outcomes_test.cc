@@ -1,5 +1,6 @@
 // Writes that another host has forwarded to a primary that then dies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -114,6 +115,30 @@ TEST_P(Outcomes, AWorkersPopIsAnsweredAfterALongOutageAndOthersAreNotKeptWaiting
 
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
 
+TEST(LongOutage, WorkersOnThePrimarysHostAreAnsweredAfterIt) {
+  Failover story(0);
+  Cluster& cluster = story.cluster;
+  Tenant& celery = story.client;
+  Tenant rq(cluster, cluster.world().AddMachine("rq"), 0);
+  ASSERT_EQ(rq.Do({"BLPOP", "rq:queue:default", "1"}), "(nil)");
+  ASSERT_EQ(celery.Do({"ZADD", "unacked_index", "1", "tag"}), "1");
+  for (const std::size_t backup : {1, 2}) cluster.machine(backup).runtime().Pause();
+  rq.Send({"HSET", "rq:job:a", "status", "finished"});
+  celery.Send({"ZREM", "unacked_index", "tag"});
+  cluster.world().RunFor(8s);
+  for (const std::size_t backup : {1, 2}) cluster.machine(backup).runtime().Resume();
+  EXPECT_EQ(rq.Receive(), "1");
+  EXPECT_EQ(celery.Receive(), "1");
+}
+
+TEST(LongOutage, ACeleryProducerDoesNotWaitForItsEnd) {
+  Failover story(3);
+  for (const std::size_t host : {0, 1, 2}) story.cluster.machine(host).runtime().Pause();
+  story.cluster.world().RunFor(2s);
+  story.client.Send({"SMEMBERS", "_kombu.binding.tasks"});
+  EXPECT_THAT(story.client.Receive(7s), testing::StartsWith("-TRYAGAIN"));
+}
+
 // Their logs have the write, and they have forgotten whose it was.
 TEST(LostResults, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   Failover story(3);
@@ -128,6 +153,40 @@ TEST(LostResults, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   EXPECT_THAT(story.client.Receive(), HasSubstr("outcome unknown"));
   cluster.world().RunFor(20s);
   EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
+}
+
+TEST(LostResults, AWorkersJobIsEitherGivenToItOrLeftInItsQueue) {
+  enum class Fault { kItsHostDies, kReplicasRestart, kLongOutage };
+  for (const Fault fault : {Fault::kItsHostDies, Fault::kReplicasRestart, Fault::kLongOutage}) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    Failover story(3);
+    Cluster& cluster = story.cluster;
+    sim::World& world = cluster.world();
+    ASSERT_EQ(story.client.Do({"RPUSH", "rq:queue:default", "a"}), "1");
+    const LogIndex before = cluster.replica(0).store().history().last().index;
+    const auto has_pop = [&](std::size_t host) {
+      return cluster.replica(host).store().history().last().index > before;
+    };
+    story.client.Send({"BLPOP", "rq:queue:default", "405"});
+    ASSERT_TRUE(world.RunUntil([&] { return has_pop(0); }));
+    cluster.machine(0).network().Cut(cluster.machine(3).network());
+    world.RunFor(50ms);
+    ASSERT_TRUE(has_pop(1) && has_pop(2));
+    cluster.machine(fault == Fault::kItsHostDies ? 3 : 0).Kill();
+    if (fault == Fault::kReplicasRestart) {
+      for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+      for (const std::size_t host : {1, 2}) cluster.Start(host);
+    } else if (fault == Fault::kLongOutage) {
+      world.consensus().SetDown(true);
+      world.RunFor(310s);
+      world.consensus().SetDown(false);
+    }
+    world.RunFor(20s);
+    const bool given = story.client.Receive() == "[rq:queue:default a]";
+    const std::string left = cluster.Do(1, {"LLEN", "rq:queue:default"});
+    ASSERT_THAT(left, testing::AnyOf("0", "1"));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given || left == "1") << "bug 21.24", "bug 21.24");
+  }
 }
 
 // A worker pops a job, and records it just after the primary froze. While it works, another host
