@@ -1,5 +1,6 @@
 // Clients that were blocked at the last primary keep their places at the next, and nobody waits for
 // clients that were not.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -16,8 +17,9 @@ constexpr std::array kFormats{Format::kV4, Format::kV5};
 
 // Host 3 has no replica, and is further away than the others.
 struct Story {
-  explicit Story(Format format = Format::kV5) {
-    for (std::size_t host = 0; host < 4; ++host) cluster.machine(host).runtime().set_format(format);
+  explicit Story(Format format = Format::kV5, std::size_t hosts = 4) : cluster(hosts) {
+    for (std::size_t host = 0; host < hosts; ++host)
+      cluster.machine(host).runtime().set_format(format);
     cluster.machine(0).network().ResetConnections();  // Its backups attach again, in that format.
     world.RunFor(3s);
     cluster.machine(3).network().conditions().latency = {10ms, 10ms};
@@ -31,6 +33,11 @@ struct Story {
     return waiter;
   }
   void Kill() { cluster.machine(0).Kill(); }
+  void RestartReplicas() {
+    for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
+    for (const std::size_t host : {1, 2}) cluster.Start(host);
+    world.RunFor(200ms);
+  }
   void Move() {
     cluster.Change(
         [](catalog::Database& record) { std::swap(record.wanted[0], record.wanted[1]); });
@@ -50,7 +57,7 @@ struct Story {
     return world.elapsed() - began;
   }
 
-  Cluster cluster{4};
+  Cluster cluster;
   sim::World& world = cluster.world();
   sim::Machine& laptop = world.AddMachine("laptop");
   std::list<Tenant> clients;
@@ -153,6 +160,43 @@ TEST(ReturningWaiters, AMoveIsBriefEvenIfTheHeirWasNotToldWhoIsBlocked) {
   story.Move();
   story.AwaitSuccessor();
   EXPECT_LT(story.TimeTwice({"HINCRBY", "h", "f", "1"}), 200ms);
+}
+
+// What the first of two waiters gets of `a` and `b`, if it is the later to come back.
+std::string ShareOfFirst(Format format, void (Story::*change)()) {
+  Story story(format, 5);
+  Tenant& first = story.Block(3);
+  story.Block(4);
+  story.cluster.machine(3).runtime().Pause();
+  (story.*change)();
+  story.AwaitSuccessor();
+  EXPECT_EQ(story.Connect(1).Do({"RPUSH", "q", "a", "b"}), "2");
+  story.world.RunFor(200ms);
+  story.cluster.machine(3).runtime().Resume();
+  return first.Receive();
+}
+
+TEST(ReturningWaiters, TheyKeepTheirOrderAtAPrimaryThatWasNotToldOfThem) {
+  ASSERT_EQ(ShareOfFirst(Format::kV5, &Story::Kill), "[q a]");
+  for (const std::string& share : {ShareOfFirst(Format::kV4, &Story::Kill),
+                                   ShareOfFirst(Format::kV5, &Story::RestartReplicas)}) {
+    ASSERT_TRUE(share.starts_with("[q ")) << share;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, "[q a]") << "bug 22.1", "bug 22.1");
+  }
+}
+
+TEST(ReturningWaiters, NobodyWaitsAtSuchAPrimaryIfNobodyWasBlocked) {
+  for (const auto& [format, change] :
+       {std::pair(Format::kV4, &Story::Kill), std::pair(Format::kV5, &Story::RestartReplicas)}) {
+    Story story(format);
+    (story.*change)();
+    story.AwaitSuccessor();
+    Tenant& client = story.Connect(1);
+    const Duration began = story.world.elapsed();
+    for (const char* sum : {"1", "2"}) ASSERT_EQ(client.Do({"HINCRBY", "h", "f", "1"}), sum);
+    const Duration took = story.world.elapsed() - began;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 100ms) << "bug 22.170", "bug 22.170");
+  }
 }
 
 }  // namespace

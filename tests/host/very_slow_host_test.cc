@@ -1,5 +1,6 @@
 // One host takes seconds, or its link narrows, or it hears nothing, while a tenant keeps writing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "catalog/sidelines.h"
 #include "tests/host/cluster.h"
@@ -14,10 +15,9 @@ using testing::Not;
 
 constexpr std::size_t kVia = 1;
 
-// The parameter is the seed. With an even one the primary is slow, and otherwise a backup.
-class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
- protected:
-  VerySlowHost() {
+// With an even seed the primary is slow, and otherwise a backup.
+struct Story {
+  explicit Story(std::uint64_t seed) : host(seed % 2 * 2), cluster(4, seed) {
     cluster.Change([](catalog::Database& record) {
       record.settings.interval = 168h;
       record.settings.slice_bytes = kGiB;
@@ -91,8 +91,8 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
     ASSERT_EQ(world.Run(other.Take(1)), true);
   }
 
-  const std::size_t host = GetParam() % 2 * 2;
-  Cluster cluster{4, GetParam()};
+  const std::size_t host;
+  Cluster cluster;
   sim::World& world = cluster.world();
   sim::Network::Conditions& network = cluster.machine(host).network().conditions();
   std::size_t via = kVia;
@@ -100,6 +100,11 @@ class VerySlowHost : public testing::TestWithParam<std::uint64_t> {
   std::vector<std::string> errors;
   Duration slowest{};
   Scope writers;
+};
+
+class VerySlowHost : public testing::TestWithParam<std::uint64_t>, protected Story {
+ protected:
+  VerySlowHost() : Story(GetParam()) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, VerySlowHost, testing::Range<std::uint64_t>(1, 5));
@@ -143,6 +148,21 @@ TEST_P(VerySlowHost, WhoseLinkNarrowedWhileItWasIdle) {
   network.narrow_bytes_per_s = 120 * kKiB;
   WriteHard();
   ExpectWritesGoOnWithoutIt(7s, "network");
+}
+
+TEST(NarrowedIdleLink, ItsPrimaryStepsAsideAtEverySeed) {
+  bool stepped_aside = true;
+  for (std::uint64_t seed = 2; stepped_aside && seed <= 2000; seed += 2) {
+    Story story(seed);
+    story.network.narrow_bytes_per_s = 120 * kKiB;
+    story.WriteHard();
+    stepped_aside = false;
+    for (Duration waited{}; !stepped_aside && waited < 30s; waited += 100ms) {
+      story.world.RunFor(100ms);
+      stepped_aside = !story.cluster.Report(0).slowness.empty();
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stepped_aside) << "bug 23.103", "bug 23.103");
 }
 
 TEST_P(VerySlowHost, StaysIfEveryLinkIsAsNarrow) {
