@@ -1,8 +1,8 @@
-# 23.130 and 23.131: slow disks and links at an interval of 20 minutes (open)
+# 23.130 and 23.131: slow disks and links at an interval of 20 minutes
 
 **Found by** a check of whether [11.12](11.12-late-beside-a-slow-host.md), 6.12, 10.21, 10.23 and 10.65 hold at the shortest interval that is promised.
 
-These are single runs on simulated hosts. Each fault lasts, for two intervals where there is no leaver. The lateness allowed is 65 s.
+These are single runs on simulated hosts, from before the fix. Each fault lasts, for two intervals where there is no leaver. The lateness allowed is 65 s.
 
 | bug | fault | as it was found | made worse |
 | --- | --- | --- | --- |
@@ -15,14 +15,36 @@ These are single runs on simulated hosts. Each fault lasts, for two intervals wh
 
 So each holds at 20 minutes with its own fault, however long that lasts. None was shown to hold with the fault scaled as the interval was, by 150.
 
-**23.130** is the first three rows. The cause was not traced. The guess is that limits of a few seconds on catching up, and on a leaver's proof, don't grow with the interval, so such a host is in effect away.
-The tenant's writes went on, with 30 keys after each 2 s. With a quarter as many, the first two rows were in time over one interval.
+## 23.130: the first three rows (fixed)
 
-**23.131** is the fourth. It was not traced either.
+**Cause of the first two.** The purges were in time, but the host could not show it. A file that a replica fetched to catch up was of unknown age until it was whole.
+Under steady writes the slow host lacked 20 to 60 files at every moment, so it always had some draft, and its figure stayed at what the catalog had last noted. With a quarter of the writes it was in time.
+
+**Fix.** A file that a replica needs has the manifest's floor from its first byte, as it has once it is released. That floor follows the manifest for as long as the file is needed, or a long fetch would make a purge seem late.
+Over three intervals, the worst lateness is now 32 s with the slow syncs, and none with the slow messages. The host still does not catch up.
+
+**Cause of the third.** Each question of a leaver's [proof](8.95-unproven-copies.md) had 3 s at any interval, so every answer came too late.
+
+**Fix.** It has 1% of the interval, from 3 s up to the 8 s that a dial may take. A host that is slower than that connects to nobody, and is away.
+
+**Cost.** At long intervals a leaver waits up to 5 s longer for a dead member, and a slow leaver's proof may be that much older when it erases its copy.
+
+**Why the simulation missed it.** A figure that is unknown claims nothing, and no test had a fault that lasts for a whole interval of 20 minutes.
+
+## 23.131: the fourth row (open)
+
+**Cause.** Hosts that are equally slow take each other's places. For the first 31 minutes of the run nobody stepped aside, and the lateness stayed under 30 s. In the next nine, hosts gave way 12 times, each "since its disk adds" 80 to 120 ms, and the primary changed six times.
+
+`Gait::Judge` compares how far each host is above its own usual level. That level rises slowly and falls at once (`Gauge::BeginSpell`). So, by a reading of the code, once the hosts are used to their slow disks, what is left is noise, and one host's can be four times the others'.
+
+Each change of primary stopped the rewrites. The worst began when the primary gave way. Its heir committed no rewrite in its 40 s, and flushed 120 files before it handed the database back. The first primary then took 30 s more, and flushed as many again. The worst lateness was 95 s.
+
+**A cure, not tried.** Hosts would tell each other their usual level too, in a new field of `AskDrag::Reply`. One would give way for its disk only if its whole level, and not only the excess, is well above its peers'.
+That changes when every slow host steps aside, so it needs the runs of `SlowHostTest` on real processes. The run with 0.5 to 1 s for each operation was not traced, and may have another cause.
 
 ## The exception in the promises must stay
 
 An interval of 8 s allows 5.4 s of lateness. A replica must store a rewrite's file, its edit and a checkpoint, and then remove the old file, one after another. At 2 s for a sync those alone take longer, and
 `AHostThatStaysSlow.ShouldAtAnIntervalOfSecondsToo` still fails. Asking earlier [did not cure 6.12](6.12-scattered-writes.md#still-open), and nothing foretells the first slow sync.
 
-**Tests.** `LastingSlowness.*`, of which three are expected to fail. The others are the tests of `Crowded`, `SlowHostTest` and `CutFromThePool` at the shortest interval that is promised.
+**Tests.** `ALeaver.*`, and `LastingSlowness.*`, of which that of 23.131 is expected to fail. The others are the tests of `Crowded`, `SlowHostTest` and `CutFromThePool` at the shortest interval that is promised.

@@ -106,6 +106,11 @@ std::optional<Instant> FileFolder::KnownFloor(DbId db) const {
   return least->second;
 }
 
+void FileFolder::RaiseFloor(DbId db, FileId id, Instant floor) {
+  const auto found = files_.find({db, id});
+  if (found != files_.end()) found->second->RaiseFloor(floor);
+}
+
 void FileFolder::MoveFloor(DbId db, std::optional<Instant> from, std::optional<Instant> to) {
   if (from) NEAP_CHECK(!floors_.extract({db, *from}).empty());
   if (to) floors_.emplace(db, *to);

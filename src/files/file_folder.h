@@ -51,6 +51,7 @@ class FileFolder {
   Task<FileRef> Claim(DbId db, FileId id, Instant floor);
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
   [[nodiscard]] std::optional<Instant> KnownFloor(DbId db) const;
+  void RaiseFloor(DbId db, FileId id, Instant floor);
   // For a file, whenever its floor changes.
   void MoveFloor(DbId db, std::optional<Instant> from, std::optional<Instant> to);
   [[nodiscard]] std::size_t CountSound(DbId db) const;

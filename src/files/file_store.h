@@ -92,6 +92,8 @@ class FileStore {
   [[nodiscard]] std::optional<Instant> Floor(DbId db) const;
   // The same, but for those of unknown age.
   [[nodiscard]] std::optional<Instant> KnownFloor(DbId db) const { return folder_.KnownFloor(db); }
+  // For a file that may still be on its way here. See StoredFile::RaiseFloor.
+  void RaiseFloor(DbId db, FileId id, Instant floor) { folder_.RaiseFloor(db, id, floor); }
   // Makes all of the database's errands and removals due `within` that time, or sooner.
   void Hasten(DbId db, Duration within) { folder_.Hasten(db, within); }
   // Waits until the database's files that nothing refers to are durably gone.

@@ -12,8 +12,12 @@ namespace {
 
 using replication::Standing;
 
-// A host that is replaced for its slow network may need over a second for one round trip.
-constexpr Duration kAskLimit = 3s;
+// A host that is replaced for its slow network may need seconds for one round trip. One that needs
+// longer than a dial may take can't connect at all.
+Duration AskLimit(const replication::Stake& stake) {
+  const Duration unhurried = files::Unhurried(stake.record.settings.interval).copy;
+  return std::clamp<Duration>(unhurried, 3s, rpc::kDialPatience);
+}
 
 template <class Message>
 Task<Result<typename Message::Reply>> Call(replication::Context& context, NodeName host,
@@ -38,16 +42,16 @@ bool IsBetter(const NodeName& host, const ReplicaReport& copy, std::uint64_t ver
 Task<bool> AskIfBetter(replication::Context& context, NodeName host,
                        const replication::Stake& stake) {
   const DescribeReplicas request{{stake.record.id}, true};
-  const auto copies = co_await Call(context, host, request, kAskLimit);
+  const auto copies = co_await Call(context, host, request, AskLimit(stake));
   co_return copies && !copies->empty() &&
       IsBetter(host, copies->front(), stake.record.version, stake.last);
 }
 
 // A connection to a machine that has lost power shows that only once something is sent over it.
-Task<Result<>> FailOnceSilent(replication::Context& context, NodeName host) {
+Task<Result<>> FailOnceSilent(replication::Context& context, NodeName host, Duration limit) {
   while (true) {
     co_await io::Sleep(context.runtime, replication::kSilence);
-    NEAP_CO_TRY(co_await Call(context, host, control::Ping{}, replication::kCatchUp));
+    NEAP_CO_TRY(co_await Call(context, host, control::Ping{}, limit));
   }
 }
 
@@ -69,7 +73,9 @@ Task<bool> HasBetterCopy(const replication::Replica& leaver, NodeName host,
   // It knows only of the damage that it has met. To have fetched a file proves no more: that checks
   // the bytes that came, not those that the disk has kept.
   Rare<"host: a leaving replica had a member check its files">();
-  co_return co_await WhenEither(HaveItRead(context, host, stake), FailOnceSilent(context, host)) &&
+  const Duration silence = std::max(AskLimit(stake), replication::kCatchUp);
+  co_return co_await WhenEither(HaveItRead(context, host, stake),
+                                FailOnceSilent(context, host, silence)) &&
       co_await AskIfBetter(context, host, stake);
 }
 

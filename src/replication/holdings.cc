@@ -114,6 +114,10 @@ std::vector<files::FileRef> Holdings::NeedOnly(const std::vector<FileInfo>& file
   return released;
 }
 
+Instant Holdings::ManifestFloor() const {
+  return engine::PurgedThrough(history_.manifest()).value_or(purge::kUnknown);
+}
+
 std::uint64_t Holdings::absent_bytes() const {
   std::uint64_t bytes = 0;
   for (const FileId id : absent_) bytes += needed_.at(id).info.size_bytes;
@@ -253,15 +257,18 @@ Task<Result<>> Holdings::FetchAll(std::vector<FileId> ids, files::ErrandRef erra
 }
 
 // A fetch keeps a damaged copy on disk, and may wait long for a dead member. That must not put off
-// a purge.
+// a purge. Nor must a draft, so its floor follows the manifest for as long as that names it.
 Task<Result<>> Holdings::AwaitRelease(FileId id) {
-  while (needs(id)) co_await released_.Wait();
+  while (needs(id)) {
+    context_.files.RaiseFloor(record_.id, id, ManifestFloor());
+    co_await released_.Wait();
+  }
   co_return {};
 }
 
 Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
   Result<files::FileRef> fetched =
-      co_await context_.files.Fetch(record_.id, info, Peers(), Instant{}, errand);
+      co_await context_.files.Fetch(record_.id, info, Peers(), ManifestFloor(), errand);
   if (!fetched && fetched.error().kind == ErrorKind::kUnavailable && absent(info.id)) {
     NEAP_CO_TRY(co_await FetchRemains(info, errand));
   }

@@ -34,6 +34,9 @@ class Holdings {
   [[nodiscard]] std::vector<files::FileRef> NeedOnly(const std::vector<FileInfo>& files,
                                                      Instant floor);
 
+  // The floor of every file that it needs, and so of any part of one that it has fetched.
+  [[nodiscard]] Instant ManifestFloor() const;
+
   [[nodiscard]] bool complete() const { return absent_.empty(); }
   [[nodiscard]] bool needs(FileId id) const { return needed_.contains(id); }
   [[nodiscard]] bool absent(FileId id) const { return absent_.contains(id); }

@@ -218,7 +218,7 @@ void Store::TruncateAfter(LogIndex index) {
   persisted_ = std::min(persisted_, index);
   durable_ = std::min(durable_, index);
   for (Unsynced& unsynced : unsynced_) unsynced.last = std::min(unsynced.last, index);
-  Retire(holdings_.NeedOnly(NeededFiles(), ManifestFloor()));
+  Retire(holdings_.NeedOnly(NeededFiles(), holdings_.ManifestFloor()));
   CountMemory();
 }
 
@@ -239,7 +239,7 @@ void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)
   NEAP_CHECK(index <= persisted_);
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
     if (!history_.at(next).is_edit) continue;
-    const Instant floor = ManifestFloor();
+    const Instant floor = holdings_.ManifestFloor();
     const auto on_edit = [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
       Retire(holdings_.Release(dropped, floor));
       if (applied) applied(edit);
@@ -265,7 +265,7 @@ void Store::WriteWhole() {
 }
 
 void Store::Replace(History history) {
-  const Instant floor = ManifestFloor();
+  const Instant floor = holdings_.ManifestFloor();
   history_ = std::move(history);
   results_.Reset(history_.last().index);
   Retire(holdings_.NeedOnly(NeededFiles(), floor));
@@ -337,10 +337,6 @@ void Store::Write(std::string_view record, std::optional<Instant> data_from) {
                                   record_.settings.compression != Compression::kNone);
   context_.logged_bytes += record.size();
   unsynced_.push_back({last_lsn_, persisted_, std::exchange(obsolete_, {}), record_.version});
-}
-
-Instant Store::ManifestFloor() const {
-  return engine::PurgedThrough(history_.manifest()).value_or(Instant{});
 }
 
 std::vector<FileInfo> Store::NeededFiles() const {

@@ -145,7 +145,6 @@ class Store {
   [[nodiscard]] LogIndex Before(std::optional<LogIndex> entry) const {
     return entry ? *entry - 1 : history_.last().index;
   }
-  [[nodiscard]] Instant ManifestFloor() const;
   void Retire(std::vector<files::FileRef> files);
   void CountMemory();
 

@@ -71,18 +71,17 @@ TEST_F(LastingSlowness, NorDoPacketsThatAreHeldUp) {
   EXPECT_LT(WorstLateness(2 * kN, 8s), schedule::Allowance(kN));
 }
 
-TEST_F(LastingSlowness, NorShouldSyncsOfEightSeconds) {
+// In these two the host never catches up, so it is always fetching some file.
+TEST_F(LastingSlowness, NorDoSyncsOfEightSeconds) {
   Load(300);
   cluster.machine(0).disk().conditions().sync_latency = {8s, 8s};
-  const Duration late = WorstLateness(kN, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.130", "bug 23.130");
+  EXPECT_LT(WorstLateness(kN, 2s), schedule::Allowance(kN));
 }
 
-TEST_F(LastingSlowness, NorShouldRoundTripsOfTwoSeconds) {
+TEST_F(LastingSlowness, NorDoRoundTripsOfTwoSeconds) {
   Load(300);
   cluster.machine(0).network().conditions().latency = {1s, 1s};
-  const Duration late = WorstLateness(kN, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.130", "bug 23.130");
+  EXPECT_LT(WorstLateness(kN, 2s), schedule::Allowance(kN));
 }
 
 TEST_F(LastingSlowness, NorShouldDisksThatAllTakeATenthOfASecond) {
@@ -90,6 +89,20 @@ TEST_F(LastingSlowness, NorShouldDisksThatAllTakeATenthOfASecond) {
   SlowAllDisks(100ms);
   const Duration late = WorstLateness(2 * kN, 8s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.131", "bug 23.131");
+}
+
+TEST(ALeaver, ErasesItsReplicaInTimeThoughEveryRoundTripTakesFiveSeconds) {
+  Cluster cluster(4);
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 200, "secret");
+  cluster.Change([](catalog::Database& record) { record.settings.interval = kN; });
+  world.RunFor(kN);
+  ASSERT_THAT(cluster.machine(2).disk().Search("secret-"), testing::Not(testing::IsEmpty()));
+  cluster.machine(2).network().conditions().latency = {5s, 5s};
+  cluster.Change([](catalog::Database& record) { record.wanted.back() = "host-3"; });
+  ASSERT_TRUE(world.RunUntil([&] { return !cluster.replica(2).store().member(); }));
+  world.RunFor(schedule::Allowance(kN));
+  EXPECT_THAT(cluster.machine(2).disk().Search("secret-"), testing::IsEmpty());
 }
 
 }  // namespace
