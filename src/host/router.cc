@@ -449,11 +449,14 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
                                 .size_bytes = batch.commands.size(),
                                 .forwarded = forwarded};
     const Result<replication::Served> served = co_await primary->Serve(intent, body);
+    const std::size_t replied_bytes = served == replication::Served::kDone
+                                          ? redis::RepliesBytes(std::string_view(out).substr(start))
+                                          : 0;
     // What a host sends for a client that waits is free, unless it brings that client a lot.
-    if (batch.operations > 0 ||
-        (served == replication::Served::kDone &&
-         redis::RepliesBytes(std::string_view(out).substr(start)) > kFreeReplyBytes)) {
-      rations_.Settle(id, batch.operations, tab.usage());
+    if (batch.operations > 0 || replied_bytes > kFreeReplyBytes) {
+      tenancy::Usage usage = tab.usage();
+      usage.read_bytes = std::max(usage.read_bytes, replied_bytes);
+      rations_.Settle(id, batch.operations, usage);
     }
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);

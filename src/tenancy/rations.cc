@@ -35,11 +35,13 @@ Result<Duration> Rations::Spend(DbId db, std::uint64_t per_s, std::uint32_t oper
 
 void Rations::Settle(DbId db, std::uint32_t operations, const Usage& usage) {
   const std::size_t worth = usage.Operations();
-  if (worth <= operations) return;
+  // A request that is sent again, or that has waited, paid for one the first time.
+  const std::size_t paid = std::max(operations, 1U);
+  if (worth <= paid) return;
   const auto found = spent_.find(db);
   if (found == spent_.end()) return;
   auto& [per_s, until] = found->second;
-  until += Scale(1s, static_cast<double>(worth - operations) / static_cast<double>(per_s));
+  until += Scale(1s, static_cast<double>(worth - paid) / static_cast<double>(per_s));
 }
 
 // Forgets those that have earned a whole burst again, as one that was dropped or moved soon has.
