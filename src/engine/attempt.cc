@@ -94,6 +94,7 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || gone(found->expiry)) co_return std::nullopt;
+  meter_.NoteRead(0, found->value.size());  // One in a memtable is only pointed to.
   if (!PayForValue(found->value.size())) co_return Meter::Starved();
   if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
   co_return Value{std::move(found->value), found->expiry, found->typed,
@@ -148,7 +149,6 @@ std::optional<FamilyKeys::Hit> Attempt::FindLogged(FamilyIndex family, const Has
 
 // A flush or the cache may let go of a large value while the command that read it is resting.
 bool Attempt::PayForValue(std::size_t value_bytes) {
-  meter_.NoteRead(0, value_bytes);
   return value_bytes < kGradualBytes || held_value_.Resize(value_bytes).has_value();
 }
 

@@ -40,6 +40,21 @@ TEST_F(TenantsLimits, CommandsWeighWhatTheManualSays) {
   EXPECT_LE(Operations({"SINTERCARD", "1", "set"}), 10.2);
 }
 
+TEST_F(TenantsLimits, AskingAboutAValueThatWasJustWrittenIsOneOperation) {
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  ASSERT_EQ(cluster_.Do(0, {"SET", "large", std::string(48 * kKiB, 'v'), "EX", "9999"}),
+            "OK");  // Too little to flush.
+  for (const char* name : {"EXISTS", "TTL", "TYPE", "STRLEN"})
+    EXPECT_NEAR(Operations({name, "large"}), 1, 0.2) << name;
+  EXPECT_NEAR(Operations({"GETRANGE", "large", "0", "9"}), 1, 0.2);
+  EXPECT_NEAR(Operations({"SET", "large", "other", "NX"}), 1, 0.2);
+}
+
+TEST_F(TenantsLimits, ALongReplyCountsThoughLittleWasRead) {
+  ASSERT_EQ(cluster_.Do(0, {"SADD", "set", std::string(kKiB, 'm')}), "1");
+  EXPECT_NEAR(Operations({"SRANDMEMBER", "set", "-160"}), 10, 0.2);
+}
+
 TEST_F(TenantsLimits, TracesOfShortLivedCollectionsFillNoQuota) {
   cluster_.Change([](catalog::Database& record) {
     record.settings.interval = 168h;
