@@ -1,5 +1,6 @@
 // What counts toward `--max-ops` and `--max-bytes`.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -53,6 +54,20 @@ TEST_F(TenantsLimits, AskingAboutAValueThatWasJustWrittenIsOneOperation) {
 TEST_F(TenantsLimits, ALongReplyCountsThoughLittleWasRead) {
   ASSERT_EQ(cluster_.Do(0, {"SADD", "set", std::string(kKiB, 'm')}), "1");
   EXPECT_NEAR(Operations({"SRANDMEMBER", "set", "-160"}), 10, 0.2);
+}
+
+TEST_F(TenantsLimits, ACountShouldNotBeRefusedForItsOwnEarlierPages) {
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  for (int part = 0; part < 30; ++part) {
+    const std::string fill =
+        "for i = 1, 1000 do redis.call('SET', i .. '-' .. ARGV[1], 'v') end return 1";
+    ASSERT_EQ(cluster_.Do(0, {"EVAL", fill, "0", std::to_string(part)}), "1");
+  }
+  ASSERT_EQ(cluster_.Do(0, {"DBSIZE"}), "30000");
+  cluster_.Change([](catalog::Database& record) { record.settings.max_operations_per_s = 20; });
+  cluster_.world().RunFor(1s);
+  const std::string count = cluster_.Do(0, {"DBSIZE"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, "30000") << "bug 23.91", "past its limit");
 }
 
 TEST_F(TenantsLimits, TracesOfShortLivedCollectionsFillNoQuota) {
