@@ -1,5 +1,6 @@
 // What counts toward `--max-ops` and `--max-bytes`.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/tenant.h"
 
@@ -38,6 +39,35 @@ TEST_F(TenantsLimits, CommandsWeighWhatTheManualSays) {
   EXPECT_NEAR(Operations({"GET", "large"}), 10, 0.2);
   EXPECT_NEAR(Operations({"SET", "written", std::string(40 * kKiB, 'v')}), 10, 0.2);
   EXPECT_LE(Operations({"SINTERCARD", "1", "set"}), 10.2);
+}
+
+TEST_F(TenantsLimits, AskingAboutAValueThatWasJustWrittenIsOneOperation) {
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  ASSERT_EQ(cluster_.Do(0, {"SET", "large", std::string(48 * kKiB, 'v'), "EX", "9999"}),
+            "OK");  // Too little to flush.
+  for (const char* name : {"EXISTS", "TTL", "TYPE", "STRLEN"})
+    EXPECT_NEAR(Operations({name, "large"}), 1, 0.2) << name;
+  EXPECT_NEAR(Operations({"GETRANGE", "large", "0", "9"}), 1, 0.2);
+  EXPECT_NEAR(Operations({"SET", "large", "other", "NX"}), 1, 0.2);
+}
+
+TEST_F(TenantsLimits, ALongReplyCountsThoughLittleWasRead) {
+  ASSERT_EQ(cluster_.Do(0, {"SADD", "set", std::string(kKiB, 'm')}), "1");
+  EXPECT_NEAR(Operations({"SRANDMEMBER", "set", "-160"}), 10, 0.2);
+}
+
+TEST_F(TenantsLimits, ACountShouldNotBeRefusedForItsOwnEarlierPages) {
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  for (int part = 0; part < 30; ++part) {
+    const std::string fill =
+        "for i = 1, 1000 do redis.call('SET', i .. '-' .. ARGV[1], 'v') end return 1";
+    ASSERT_EQ(cluster_.Do(0, {"EVAL", fill, "0", std::to_string(part)}), "1");
+  }
+  ASSERT_EQ(cluster_.Do(0, {"DBSIZE"}), "30000");
+  cluster_.Change([](catalog::Database& record) { record.settings.max_operations_per_s = 20; });
+  cluster_.world().RunFor(1s);
+  const std::string count = cluster_.Do(0, {"DBSIZE"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, "30000") << "bug 23.91", "past its limit");
 }
 
 TEST_F(TenantsLimits, TracesOfShortLivedCollectionsFillNoQuota) {
