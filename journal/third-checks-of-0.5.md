@@ -15,13 +15,16 @@ Each check was by a model that had not written the code. They began at 7af6fb2b.
 | fixes | fixed since | open |
 | --- | --- | --- |
 | Blocked clients and late writes | 23.71 to 23.73, and most of 23.70 | The rest of 23.70, which the fix of 23.2 caused |
-| Clocks and copies | 23.81, 23.83, and 23.80 for one folder | 23.82, and the rest of 23.80. And 23.84: with no other host, `Followers::by_own_clock` returns before a worker is asked. No fix was tried |
+| Clocks and copies | None: see below | 23.80 to 23.83. And 23.84: with no other host, `Followers::by_own_clock` returns before a worker is asked. No fix was tried |
 | The engine and the pool | 23.90 | 23.91 |
 | Operators' advice | | No fix was tried. 23.170: `Directory::ready` is true after an empty listing. 23.171: `OneThatNeeds` ignores `Blindness`. 23.172: `PoolHealth::Pace` is 1 in the hours, even with every worker up |
 | Members of etcd | | Nothing was shown, but see the leads |
 
-Nobody has tried to break those repairs, or the fixes of 23.130, 21.100, 21.46, 20.44 and 20.49. The repair of 23.83 has no test, and those of 23.80 and 23.81 were not seen to fail without theirs.
-Nor were the unit tests of 20.57, 20.59, 22.5 and 22.21, though their first cases were.
+Nobody has tried to break those repairs, or the fixes of 23.130, 21.100, 21.46, 20.44 and 20.49.
+The unit tests of 20.57, 20.59, 22.5 and 22.21 were not seen to fail without their fixes, though their first cases were.
+
+**A repair was reverted.** Commit da079660 has the causes and cures of 23.80, 23.81, 23.83 and more of 12.64. It made a host wait if its folder lacked a database that had been written.
+So a host that had run on a stand-in folder never served from its true one again. `test_files_that_are_copied_in_before_their_label_are_left_whole` showed that under ThreadSanitizer.
 
 The strict audit (seed 2381: 465,958 requests, 163 faults) called nothing broken, 51 promises held, 23 held in part, 38 under open bugs and 33 unchecked. Seeds 33600001 to 33604000 passed.
 Both ran before the repairs above.

@@ -131,7 +131,7 @@ Task<Result<std::optional<catalog::Database>>> Enlistment::FindOutdated(const Ho
   NEAP_CO_LET(const LogEnds ends, co_await ReadLogEnds(catalog_.consensus(), self_.name));
   if (!ends.empty()) std::ignore = co_await holdings.records();
   for (const LogEnd& end : ends) {
-    if (!holdings.falls_short_of(end)) continue;
+    if (!holdings.could_lead(end.db) || !holdings.falls_short_of(end)) continue;
     Result<catalog::Database> record = co_await catalog_.Get(end.db);
     if (!record && record.error().kind != ErrorKind::kNotFound) co_return Failure(record.error());
     if (record && MayLeadAlone(*record, self_.name)) co_return *std::move(record);

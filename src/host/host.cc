@@ -152,15 +152,7 @@ Task<Result<>> Host::Enlist() {
                                 options_.stopped_at};
   const auto falls_short_of = [this](const LogEnd& end) {
     const replication::Replica* const replica = replicas_.Find(end.db);
-    if (replica == nullptr) {
-      // The copy is older than that database, unless a disk was emptied.
-      const auto leads = [this](const auto& entry) {
-        return CouldLead(entry.first) && MayLeadAlone(entry.second->record(), options_.self.name);
-      };
-      return replicas_.all_opened() && std::ranges::distance(replicas_.contexts()) == 1 &&
-             std::ranges::any_of(replicas_.all(), leads);
-    }
-    return CouldLead(end.db) && !replica->context().failure &&
+    return replica != nullptr && !replica->context().failure &&
            replica->store().history().last() < end.committed;
   };
   const Enlistment::Holdings holdings{volumes_.labelled_seats(), [this] { return StoredRecords(); },

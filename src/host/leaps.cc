@@ -81,24 +81,20 @@ Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   const std::string part = fmt::format("{}{}", kPath, files::kPartSuffix);
   std::vector<std::string> paths{kPath, part};
   const auto read = co_await disk.ReadFiles(std::move(paths));
-  std::optional<clock::Leaps> stored;
+  std::optional<std::string> stored;
   if (const Result<Stored> found = Parse(read.front()); found && found->boot == context.boot) {
-    stored = found->leaps;
+    stored = Encode(found->leaps.steps);
   }
   // A write that was cut off may never be repeated, if the cluster has gained a machine since.
   bool may_have_part = read.back() || read.back().error().kind != ErrorKind::kNotFound;
   while (true) {
     if (!links.one_machine()) CompareWithNeighbours(context);
-    clock::Leaps leaps = links.NoteLeaps();
-    const bool served_alone = context.runtime.format() >= Format::kV5 &&
-                              context.commons.catalog_confirmer.answered_beat() > 0;
+    const std::vector<clock::Leap>& steps = links.NoteLeaps().steps;
     // With no steps, the file is what shows one that comes while the host is stopped.
-    const bool counts = links.one_machine() || served_alone || stored ||
-                        (!leaps.steps.empty() && leaps.steps.front().until);
-    const bool outdated = !stored || Encode(stored->steps) != Encode(leaps.steps);
-    if (counts && outdated) {
+    const bool counts = links.one_machine() || stored || (!steps.empty() && steps.front().until);
+    if (std::string encoded = Encode(steps); counts && encoded != stored) {
       const Result<> written = co_await Write(context, disk);
-      if (written) stored = std::move(leaps);
+      if (written) stored = std::move(encoded);
       may_have_part = !written;
     } else if (may_have_part) {
       may_have_part = !co_await files::RemoveIfThere(disk, part);

@@ -16,18 +16,11 @@ constexpr Duration kLeastGap = 200ms;
 constexpr Duration kGapPerNode = 10ms;
 constexpr Duration kGapUntilTheFirst = 1s;
 
-// Those of the only replicas that were written last, in each folder, since one may go back alone.
-// A copy can do without later upkeep.
+// Those of the only replicas that were written last. A copy can do without later upkeep.
 Task<LogEnds> LatestLogEnds(replication::Replicas& replicas) {
-  std::map<std::size_t, std::multimap<Instant, LogEnd>> folders;
+  std::multimap<Instant, LogEnd> latest;
   co_await VisitReplicas(replicas, [&](const replication::Replica& replica) {
     if (replica.primary() == nullptr || replica.record().config.in_sync.size() != 1) return;
-    std::size_t folder = 0;
-    for (const replication::Context& each : replicas.contexts()) {
-      if (&each == &replica.context()) break;
-      ++folder;
-    }
-    auto& latest = folders[folder];
     const replication::History& history = replica.store().history();
     const std::uint64_t epoch = history.last().epoch;
     if (history.last_write().epoch == epoch) {
@@ -39,10 +32,8 @@ Task<LogEnds> LatestLogEnds(replication::Replicas& replicas) {
     }
     if (latest.size() > kMostNoted) latest.erase(latest.begin());
   });
-  LogEnds ends;
-  for (const auto& [time, end] : folders | std::views::values | std::views::join)
-    ends.push_back(end);
-  co_return ends;
+  const auto ends = latest | std::views::values;
+  co_return LogEnds(ends.begin(), ends.end());
 }
 
 }  // namespace
@@ -71,14 +62,10 @@ Task<Result<>> NoteLogEnds(replication::Replicas& replicas, LogEnds& noted) {
 
 Task<> KeepLogEndsNoted(replication::Replicas& replicas) {
   const replication::Context& context = replicas.context();
-  std::uint64_t listings = 0;
   for (LogEnds noted;;) {
     const Duration share = kGapPerNode * std::ssize(context.directory.nodes());
     co_await io::Sleep(context.runtime,
                        std::max(noted.empty() ? kGapUntilTheFirst : kLeastGap, share));
-    // A catalog that was lost is listed again.
-    if (listings != context.directory.listings()) noted.clear();
-    listings = context.directory.listings();
     std::ignore = co_await NoteLogEnds(replicas, noted);
   }
 }

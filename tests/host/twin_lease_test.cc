@@ -4,7 +4,6 @@
 
 #include "catalog/layout.h"
 #include "tests/host/cluster.h"
-#include "tests/host/unflushed.h"
 
 namespace neap::host {
 namespace {
@@ -309,32 +308,6 @@ TEST_P(AnOldClone, OrOneThatStoppedInOrderUntilAnOperatorGivesThatUp) {
   EXPECT_EQ(ReadFromTheClone(), "old");
   copy.stopped_at.clear();
   EXPECT_EQ(ReadFromTheClone(), "old");
-}
-
-TEST_P(AnOldClone, OrOneThatHasSinceWrittenManyNewDatabases) {
-  for (std::uint64_t db = 2; db < 12; ++db) {
-    CreateBeside(cluster, DbId{db}, fmt::format("db-{}", db), {"host-0"});
-    cluster.Use(fmt::format("db-{}", db));
-    ASSERT_EQ(cluster.Do(0, {"SET", "key", "v"}), "OK");
-  }
-  world.RunFor(1s);
-  cluster.machine(0).LosePower();
-  cluster.Use("acme");
-  EXPECT_THAT(ReadFromTheClone(), StartsWith("-"));
-}
-
-TEST_P(AnOldClone, OrOneThatHasOutlastedItsCatalog) {
-  world.RunFor(1s);
-  auto items = world.consensus().List("neap/").items;
-  std::erase_if(items,
-                [](const auto& item) { return item.key.starts_with(catalog::layout::kLogEnds); });
-  items.push_back({io::kRebuiltKey, "1"});
-  world.consensus().Wipe();
-  world.consensus().Swap({io::kRebuiltKey, std::nullopt}, items);
-  world.RunFor(10s);
-  ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "later");
-  cluster.machine(0).LosePower();
-  EXPECT_THAT(ReadFromTheClone(), StartsWith("-"));
 }
 
 TEST_P(AnOldClone, ShouldWaitThoughTheOriginalDiedRightAfterThatWrite) {
