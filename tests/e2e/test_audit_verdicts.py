@@ -133,6 +133,7 @@ def test_a_slow_backup_puts_off_no_deadline():
     window = event("steadfast", 60, what="a is backed up", but=None, promises="B9 P1 C8", t0=5)
     assert verdict("C8", window, *marker_seen_until(DUE - 0.1)) == "in part"
     assert verdict("C8", window, *marker_seen_until(DUE + 0.1)) == "BROKEN"
+    assert verdict("C8", window, *marker_seen_until(DUE - 1, missed_s=1.1)) == "unchecked"
 
 
 def test_only_a_sealed_file_may_stay_for_it():
@@ -141,3 +142,4 @@ def test_only_a_sealed_file_may_stay_for_it():
     assert verdict("B4", backup, file | dict(sealed=True)) == "held"
     assert verdict("B4", backup, file | dict(sealed=False)) == "BROKEN"
     assert verdict("B4", backup, file | dict(sealed=True, last=90)) == "BROKEN"
+    assert verdict("B4", backup | dict(nodes=["b"]), file | dict(sealed=True)) == "BROKEN"

@@ -98,11 +98,11 @@ def steadfast(hearing: Hearing, window: Event, sightings: list[tuple[Event, Even
         db, last = marker["db"], min(sighting["last"], window["t"])
         due = max((marker["deleted"] or math.inf) + hearing.deadline_s(db),
                   window["t0"] + 0.6 * hearing.intervals[db] + 5)
-        if last > due >= sighting["first"]:
-            hearing.broken(window["promises"] + kind_of(marker), (
+        if sighting["first"] <= due < window["t"]:
+            hearing.hold_to(due, window["promises"] + kind_of(marker), last, (
                 f"while {window['what']}, {marker['what']} of {db} is in {sighting['path']} at "
-                f"{hearing.at(last)}, though it was due by {hearing.at(due)}"))
-        elif window["t0"] < sighting["last"] and due < window["t"]:
+                f"{hearing.at(last)}"))
+        if window["t0"] < sighting["last"] and due < window["t"]:
             hearing.checked(window["promises"], "deadlines while a fault lasted")
 
 

@@ -15,7 +15,8 @@ def rewrites(hearing: Hearing) -> None:
         db = names.get(os.path.basename(file["path"])[:16], "a copy")
         hearing.checked("B4", "run files watched")
         # A sealed file belongs to the copy that it is kept for, for as long as that runs.
-        copies = hearing.faults_during(file["first"], file["first"], "slow backup")
+        copies = [one for one in hearing.faults_during(file["first"], file["first"], "slow backup")
+                  if db in one["nodes"]]
         since = copies[0]["t"] if copies and file.get("sealed") else file["first"]
         due = since + hearing.deadline_s(db)
         hearing.hold_to(outages.deadline(db, host_of(file), due, file["first"]), "B4 B5",
