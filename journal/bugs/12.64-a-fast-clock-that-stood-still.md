@@ -25,11 +25,14 @@ A fleet's first host is briefly on one machine, and a write that was cut off the
 
 **One of a lone replica that heard no other machine.** Such a step now counts for the times until another machine's clock agrees again (`Leap::until`). One that is agreed with at once, as after a pause, is forgotten. The first version stored that field before format 5, which seeds 33200044 and 33200217 showed.
 
-**Cost.** One small file for each host and boot, on one machine. A clock that is rightly set forward while the hosts are stopped now [holds the figure back](22.190-a-slow-clock-that-is-put-right.md) too.
+**Both at once.** From format 5, a host in a fleet of several machines writes the file as soon as it has served an only replica. `NorIfItSteppedWhileThatHostWasStopped` shows it.
+An earlier step back [used to hide such a step](23.82-a-step-back-hides-a-later-step.md).
+
+**Cost.** One small file for each host and boot, on one machine or with an only replica. A clock that is rightly set forward while the hosts are stopped now [holds the figure back](22.190-a-slow-clock-that-is-put-right.md) too.
 
 ## What has no fix
 
-The clock was fast before any host started in this boot, or became so by drift. So it is if every host has lost that file, or a lone replica that hears nobody was stopped during the step. Nothing then records an earlier reading.
+The clock was fast before any host started in this boot, or became so by drift. So it is if every host has lost that file. Nothing then records an earlier reading.
 
 ## Why no program can tell if there was no step
 

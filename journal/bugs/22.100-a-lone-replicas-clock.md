@@ -24,7 +24,15 @@ Seed 5206 of the random test, one in 300, expired keys early with one neighbour 
 **Cost,** only while no other host is heard. Such a reply waits for a round trip or two to a worker. Silent workers hold it up once, for 0.5 s each and three at most. A fast worker that nothing outvotes counts like a fast neighbour.
 
 **What has no fix.** With no worker on another machine either, nothing shows a pause: it leaves no trace in the machine that was paused. That run reads just like one with no pause, in which the survivor of two machines must serve.
-etcd may be elsewhere, but tells its time only to the second. To bear a time out within 0.2 s, each command would have to wait for that second to turn. This is the promise's limit of an only clock that is wrong.
+This is the promise's limit of an only clock that is wrong. It holds if etcd is on that machine too.
 A step forward that fewer than two other machines can outvote is believed after those 2 s.
+
+**If etcd is elsewhere, a fix is possible, and none was built.** It tells its time only to the second, in a reply's `Date`.
+
+| way | gain | cost |
+| --- | --- | --- |
+| Read it once for each command | A lock ends at most 1.2 s early, which still breaks the promise | `ReadClocks` waits 0.5 s for any silent member. A fast member that nothing outvotes refuses commands |
+| Wait for its second to turn | The promised 0.2 s | That, and up to 1 s for each command that needs the time |
+| Start each life at the end of its second | No lock ends early | With no fault, keys are served up to 1 s after their end |
 
 **Tests.** `StandstillOfALoneReplica`, `ALoneReplica` and `RandomStandstills.NorOfALoneReplica`. Of `ALoneReplicaWithNoOtherHostLeft`, `ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither` is expected to fail. The simulation gives no wrong clock to a cluster with one replica, since it also cuts hosts off.

@@ -62,6 +62,19 @@ void CompareWithNeighbours(const replication::Context& context) {
   context.links.ResumeLeaps(std::move(leaps));
 }
 
+// Whether the machine's clock has been set back, so that the file would hide a step forward. If
+// other hosts' are ahead of it, no database goes by this one, and that step will only put it right.
+bool SetBackSince(const clock::Leaps& stored, replication::Links& links) {
+  const clock::Leaps& now = links.NoteLeaps();
+  if (now.read + clock::kTolerance > stored.read + (now.read_at - stored.read_at)) return false;
+  replication::Witnesses heard(links, now.read_at);
+  heard.Complete();
+  return heard.clocks().empty() ||
+         std::ranges::any_of(heard.clocks(), [&](const clock::Reading& other) {
+           return other.earliest <= now.read + clock::kLeastStep;
+         });
+}
+
 }  // namespace
 
 Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
@@ -81,20 +94,26 @@ Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   const std::string part = fmt::format("{}{}", kPath, files::kPartSuffix);
   std::vector<std::string> paths{kPath, part};
   const auto read = co_await disk.ReadFiles(std::move(paths));
-  std::optional<std::string> stored;
+  std::optional<clock::Leaps> stored;
   if (const Result<Stored> found = Parse(read.front()); found && found->boot == context.boot) {
-    stored = Encode(found->leaps.steps);
+    stored = found->leaps;
   }
   // A write that was cut off may never be repeated, if the cluster has gained a machine since.
   bool may_have_part = read.back() || read.back().error().kind != ErrorKind::kNotFound;
+  const Uptime links_up = context.runtime.Now() + clock::kDoubt;
   while (true) {
     if (!links.one_machine()) CompareWithNeighbours(context);
-    const std::vector<clock::Leap>& steps = links.NoteLeaps().steps;
+    clock::Leaps leaps = links.NoteLeaps();
+    const bool served_alone = context.runtime.format() >= Format::kV5 &&
+                              context.commons.catalog_confirmer.answered_beat() > 0;
     // With no steps, the file is what shows one that comes while the host is stopped.
-    const bool counts = links.one_machine() || stored || (!steps.empty() && steps.front().until);
-    if (std::string encoded = Encode(steps); counts && encoded != stored) {
+    const bool counts = links.one_machine() || served_alone || stored ||
+                        (!leaps.steps.empty() && leaps.steps.front().until);
+    const bool outdated = !stored || Encode(stored->steps) != Encode(leaps.steps) ||
+                          (leaps.read_at >= links_up && SetBackSince(*stored, links));
+    if (counts && outdated) {
       const Result<> written = co_await Write(context, disk);
-      if (written) stored = std::move(encoded);
+      if (written) stored = std::move(leaps);
       may_have_part = !written;
     } else if (may_have_part) {
       may_have_part = !co_await files::RemoveIfThere(disk, part);

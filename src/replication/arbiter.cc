@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/rare.h"
 #include "pool/stats.h"
@@ -36,6 +37,11 @@ Task<std::optional<Instant>> ReadClock(Commons& commons, catalog::Node worker, D
   co_return stats ? std::optional(stats->wall_time) : std::nullopt;
 }
 
+// Several hosts on one machine are witnesses to each other, and take no worker's word.
+bool HearsOneMachine(const Commons& commons) {
+  return commons.links.one_machine() && !commons.neighbours.workers_only();
+}
+
 // Reads one clock of each machine, and works out what each showed as this began.
 class Hearing {
  public:
@@ -47,7 +53,7 @@ class Hearing {
   void LeaveOut(const std::string& machine) { asked_.insert(machine); }
   // After the hosts.
   void AskOthersIfTooFew() {
-    if (asked_.size() > 2 || commons_.links.one_machine()) return;
+    if (asked_.size() > 2 || HearsOneMachine(commons_)) return;
     const std::size_t enough = asked_.size() + kWorkersAsked;
     for (const auto& [name, node] : commons_.services.directory.nodes()) {
       if (node.role == catalog::Role::kWorker && asked_.size() < enough &&
@@ -111,7 +117,7 @@ bool SteppedUnheard(Commons& commons) {
   const Uptime now = commons.services.runtime.Now();
   const Instant wall = commons.services.runtime.WallTime();
   clock::OwnClock own = commons.links.clock();
-  if (commons.links.one_machine() || wall <= own.Read(now, wall).earliest + clock::kLeastStep) {
+  if (HearsOneMachine(commons) || wall <= own.Read(now, wall).earliest + clock::kLeastStep) {
     return false;
   }
   Witnesses witnesses(commons.links, now);
@@ -178,6 +184,11 @@ Task<> Arbiter::AskWorker() {
   if (!sampling_.empty()) co_await worker_sampled_.Wait();
 }
 
+Task<> Arbiter::AwaitFirstHearing() {
+  if (!std::exchange(first_hearing_begun_, true)) first_hearing_.Spawn(Review());
+  while (!first_hearing_.empty()) co_await io::Sleep(commons_.services.runtime, kLeasePause);
+}
+
 std::vector<catalog::Node> Arbiter::WorkersElsewhere() const {
   std::vector<catalog::Node> workers;
   const catalog::Node* const self = commons_.services.directory.Find(commons_.services.self);
@@ -214,7 +225,7 @@ Task<> Arbiter::SampleWorker() {
 bool Arbiter::InDispute() const {
   Links& links = commons_.links;
   if (!findings_.empty() || SteppedUnheard(commons_)) return true;
-  if (!links.one_machine() && links.clock().error() > clock::kTolerance) return true;
+  if (!HearsOneMachine(commons_) && links.clock().error() > clock::kTolerance) return true;
   const Uptime now = commons_.services.runtime.Now();
   const Instant wall = commons_.services.runtime.WallTime();
   return std::ranges::any_of(links.all(), [&](const auto& named) {
@@ -252,7 +263,7 @@ Task<> Arbiter::Review() {
   const auto add = [&](const NodeName& host, const std::shared_ptr<Link>& link,
                        const clock::Reading& reading) {
     if (const catalog::Node* const node = services.directory.Find(host)) {
-      candidates.push_back({links.one_machine() ? host : MachineOf(*node), link,
+      candidates.push_back({HearsOneMachine(commons_) ? host : MachineOf(*node), link,
                             MarkOf(services, link.get()), reading});
     }
   };

@@ -36,6 +36,8 @@ class Arbiter {
 
   // Returns when the next has answered, or none will. Callers share their calls.
   Task<> AskWorker();
+  // A clock that was fast before this host started makes no step that would call for one.
+  Task<> AwaitFirstHearing();
 
  private:
   struct Finding {
@@ -57,6 +59,8 @@ class Arbiter {
   bool workers_silent_ = false;
   std::size_t worker_turn_ = 0;
   Signal worker_sampled_;
+  bool first_hearing_begun_ = false;
+  Scope first_hearing_;
   Scope sampling_;
   Scope scope_;
 };

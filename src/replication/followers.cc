@@ -78,7 +78,8 @@ void Followers::Renew(Uptime now) const {
 }
 
 bool Followers::by_own_clock() const {
-  return quorum_ == 1 && context_.commons.neighbours.links().empty();
+  const Neighbours& neighbours = context_.commons.neighbours;
+  return quorum_ == 1 && neighbours.links().empty() && !neighbours.workers_only();
 }
 
 Witnesses Followers::OtherClocks(Uptime now) const {

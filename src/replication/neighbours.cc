@@ -23,6 +23,15 @@ bool SaidItWouldStop(const Link& link) {
   return last.leaving && !last.failing && !last.slow;
 }
 
+bool HasWorkersOnly(const catalog::Node& self, const std::map<NodeName, catalog::Node>& nodes) {
+  bool elsewhere = false;
+  for (const auto& [name, node] : nodes) {
+    if (node.role == catalog::Role::kHost && name != self.name) return false;
+    elsewhere = elsewhere || MachineOf(node) != MachineOf(self);
+  }
+  return elsewhere;
+}
+
 }  // namespace
 
 Neighbours::Neighbours(const NodeName& self, io::Runtime& runtime,
@@ -58,13 +67,16 @@ Duration Neighbours::LastLead(const Arbiter& arbiter) const {
   return least.value_or(Duration::zero());
 }
 
-Task<> Neighbours::Await() {
+Task<> Neighbours::Await(Arbiter& arbiter) {
   if (chosen_.empty()) Choose();
   const auto may_answer = [this](const std::shared_ptr<Link>& link) {
     return MayAnswer(*link, runtime_.Now(), kPatience);
   };
   while (std::ranges::none_of(chosen_, IsUp) && std::ranges::any_of(chosen_, may_answer)) {
     co_await io::Sleep(runtime_, kLeasePause);
+  }
+  if (workers_only_ || (!chosen_.empty() && std::ranges::none_of(chosen_, IsUp))) {
+    co_await arbiter.AwaitFirstHearing();
   }
 }
 
@@ -75,6 +87,7 @@ void Neighbours::Choose() {
   const std::map<NodeName, catalog::Node>& nodes = directory_.nodes();
   auto next = nodes.find(self_);
   if (next == nodes.end()) return;
+  workers_only_ = HasWorkersOnly(next->second, nodes);
   std::set machines{MachineOf(next->second)};
   std::size_t sound = 0;
   for (std::size_t i = 1; i < nodes.size() && sound < 2 && chosen_.size() < kMostDialled; ++i) {

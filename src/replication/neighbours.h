@@ -18,11 +18,13 @@ class Neighbours {
 
   // With any that it has passed over because they are down. Empty in a cluster on one machine.
   [[nodiscard]] std::span<const std::shared_ptr<Link>> links() const { return chosen_; }
+  // Whether this is the cluster's only host, and a worker is on another machine.
+  [[nodiscard]] bool workers_only() const { return workers_only_; }
   // Whether none can be heard, though one may be about to answer. One that said that it would stop
   // is awaited only if this host's clock may be fast.
   [[nodiscard]] bool Awaited(const Arbiter& arbiter) const;
-  // Returns once one has answered, or none is likely to.
-  Task<> Await();
+  // Returns once one has answered. If none is likely to, workers and etcd are heard instead.
+  Task<> Await(Arbiter& arbiter);
   // How far this host's clock may be slow, if none can be heard and the last that were heard were
   // all ahead of it. Otherwise zero.
   [[nodiscard]] Duration LastLead(const Arbiter& arbiter) const;
@@ -35,6 +37,7 @@ class Neighbours {
   const catalog::Directory& directory_;
   Links& links_;
   std::vector<std::shared_ptr<Link>> chosen_;
+  bool workers_only_ = false;
   io::Timer timer_;
 };
 

@@ -55,7 +55,8 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 }
 
 Task<> Primary::Start(const Uptime& lease_over) {
-  if (Quorum(store_.record()) == 1) co_await context_.commons.neighbours.Await();
+  if (Quorum(store_.record()) == 1)
+    co_await context_.commons.neighbours.Await(context_.commons.arbiter);
   co_await Committed(first_index_);
   const bool had_parts = co_await Replay(context_, store_, engine_);
   while (context_.runtime.Now() < lease_over) {

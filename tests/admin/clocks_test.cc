@@ -268,6 +268,28 @@ TEST_F(OneWrongClock, NorIfNoOtherMachineIsHeardUntilThen) {
   EXPECT_GE(rig.Show("acme").PurgedThrough(), asked);
 }
 
+TEST_F(OneWrongClock, NorIfItSteppedWhileThatHostWasStopped) {
+  KeepOneReplica();
+  RestartInTheSameBoot(0);
+  rig.world().RunFor(10s);
+  Rest();
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+  SetError(15s);
+  RestartInTheSameBoot(0);
+  rig.world().RunFor(20s);
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+  const Instant deleted = rig.world().WallTime();
+  rig.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
+  rig.world().RunFor(15s);
+  rig.machine(0).runtime().Resume();
+  SetError(0s);
+  rig.world().RunFor(30s);
+  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+}
+
 TEST_F(OneWrongClock, LeavesNoHalfWrittenListOfItsSteps) {
   const std::string part = "neap-clock-leaps.part";
   sim::Disk& disk = rig.machine(0).disk();

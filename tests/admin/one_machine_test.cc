@@ -369,6 +369,18 @@ TEST_F(AFastClockThatStandsStillUntilItIsRight, NorIfItSteppedWhileEveryHostWasS
   EXPECT_TRUE(ClaimIsTrue());
 }
 
+TEST_F(AFastClockThatStandsStillUntilItIsRight, NorIfItHadBeenSetBackBeforeThatStop) {
+  KillAll();
+  SetError(15s);
+  Reboot();
+  SetError(0s);
+  rig.world().RunFor(1min);
+  KillAll();
+  SetError(15s);
+  RestartAll();
+  EXPECT_TRUE(ClaimIsTrue());
+}
+
 TEST_F(AFastClockThatStandsStillUntilItIsRight, LowersNoClaimOfTheNextBoot) {
   SetError(15s);
   ASSERT_TRUE(ClaimIsTrue());

@@ -400,13 +400,16 @@ TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
   WakeAndExpectRightAnswers({0, 1, 2});
 }
 
-class ALoneReplicaWithNoOtherHostLeft : public StandstillOfALoneReplica {
+// The parameter is how many hosts the cluster has.
+class ALoneReplicaWithNoOtherHostLeft : public Standstill,
+                                        public testing::WithParamInterface<std::size_t> {
  protected:
+  ALoneReplicaWithNoOtherHostLeft() : Standstill(GetParam()) {}
   void SetUp() override {
-    StandstillOfALoneReplica::SetUp();
+    KeepOneReplica();
     world.consensus().SetOwnClock(true);
     cluster.StartWorker();
-    for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+    for (std::size_t host = 1; host < GetParam(); ++host) cluster.machine(host).Kill();
     world.RunFor(5s);
     Prepare(30min);
   }
@@ -425,16 +428,16 @@ class ALoneReplicaWithNoOtherHostLeft : public StandstillOfALoneReplica {
   }
 };
 
-TEST_F(ALoneReplicaWithNoOtherHostLeft, LearnsOfAStandstillFromAWorker) {
+TEST_P(ALoneReplicaWithNoOtherHostLeft, LearnsOfAStandstillFromAWorker) {
   EXPECT_FALSE(ALockEndsEarly());
 }
 
-TEST_F(ALoneReplicaWithNoOtherHostLeft, IsNotMisledByOneThatEtcdOutvotes) {
+TEST_P(ALoneReplicaWithNoOtherHostLeft, IsNotMisledByOneThatEtcdOutvotes) {
   cluster.worker().runtime().SetClockError(1h);
   ExpectAnExactLifeAtOnce();
 }
 
-TEST_F(ALoneReplicaWithNoOtherHostLeft, WaitsOnlyOnceForOneThatIsSilent) {
+TEST_P(ALoneReplicaWithNoOtherHostLeft, WaitsOnlyOnceForOneThatIsSilent) {
   cluster.worker().runtime().Pause();
   ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "5"}), "OK");
   ExpectAnExactLifeAtOnce();
@@ -443,7 +446,7 @@ TEST_F(ALoneReplicaWithNoOtherHostLeft, WaitsOnlyOnceForOneThatIsSilent) {
   EXPECT_FALSE(ALockEndsEarly());
 }
 
-TEST_F(ALoneReplicaWithNoOtherHostLeft, ExpiresNothingByALeapThatTheWorkerAndEtcdOutvote) {
+TEST_P(ALoneReplicaWithNoOtherHostLeft, ExpiresNothingByALeapThatTheWorkerAndEtcdOutvote) {
   ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "60"}), "OK");
   runtime(0).SetClockError(1h);
   for (int i = 0; i < 20; ++i, world.RunFor(300ms)) ASSERT_EQ(cluster.Do(0, {"GET", "lock"}), "v");
@@ -451,11 +454,29 @@ TEST_F(ALoneReplicaWithNoOtherHostLeft, ExpiresNothingByALeapThatTheWorkerAndEtc
   EXPECT_EQ(cluster.Do(0, {"GET", "lock"}), "(nil)");
 }
 
-TEST_F(ALoneReplicaWithNoOtherHostLeft, ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither) {
+TEST_P(ALoneReplicaWithNoOtherHostLeft, NorIfItStartsWithThatClock) {
+  cluster.machine(0).Kill();
+  runtime(0).SetClockError(1h);
+  cluster.Start(0);
+  AwaitService();
+  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) {
+    ASSERT_EQ(cluster.Do(0, {"GET", "session"}), "valid");
+  }
+  ExpectAnExactLifeAtOnce();
+  runtime(0).SetClockError(0s);
+  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) {
+    ASSERT_NE(cluster.Do(0, {"GET", "session"}), "(nil)");
+  }
+  ExpectAnExactLifeAtOnce();
+}
+
+TEST_P(ALoneReplicaWithNoOtherHostLeft, ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither) {
   cluster.worker().Kill();
   const bool early = ALockEndsEarly();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(early) << "bug 22.100", "bug 22.100");
 }
+
+INSTANTIATE_TEST_SUITE_P(Hosts, ALoneReplicaWithNoOtherHostLeft, testing::Values(1, 3));
 
 TEST(ALoneReplica, ServesOnOnceItsLastNeighbourHasDiedWithAFastClock) {
   for (const bool outvoted : {false, true}) {
