@@ -138,8 +138,9 @@ def test_a_slow_backup_puts_off_no_deadline():
 
 def test_only_a_sealed_file_may_stay_for_it():
     backup = fault("slow backup", "a", t0=5, t=60)
-    file = event("run file", path="host-0a/neap/files/0123456789abcdef-0", first=10, last=59)
-    assert verdict("B4", backup, file | dict(sealed=True)) == "held"
-    assert verdict("B4", backup, file | dict(sealed=False)) == "BROKEN"
-    assert verdict("B4", backup, file | dict(sealed=True, last=90)) == "BROKEN"
-    assert verdict("B4", backup | dict(nodes=["b"]), file | dict(sealed=True)) == "BROKEN"
+    file = event("run file", path="host-0a/neap/files/0123456789abcdef-x", first=10, last=59)
+    of_a = [one for one in marker_seen_until(DELETED) if one["e"] in ("marker", "sighting")]
+    assert verdict("B4", *of_a, backup, file | dict(sealed=True)) == "held"
+    assert verdict("B4", *of_a, backup, file | dict(sealed=False)) == "BROKEN"
+    assert verdict("B4", *of_a, backup, file | dict(sealed=True, last=90)) == "BROKEN"
+    assert verdict("B4", *of_a, backup | dict(nodes=["b"]), file | dict(sealed=True)) == "BROKEN"

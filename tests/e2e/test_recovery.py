@@ -129,9 +129,9 @@ def test_an_override_rebuilds_without_a_host_which_can_still_return(cluster):
 
 def test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop(cluster):
     data = fill(cluster.create("acme"), 100)
+    lose_catalog(cluster)  # First, so that host-0 is still listed as in sync.
     cluster.kill("host-0")
     shutil.rmtree(cluster.node("host-0")["dir"])
-    lose_catalog(cluster)
     cluster.up()
     assert "--revive acme" in cluster.run("catalog", "rebuild", check=False).stdout
     assert "--revive acme" in cluster.neap("purges")
