@@ -118,7 +118,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Clocks and confirmed reads](checks-of-format-4-time.md) | Step and stop the clocks of real processes | Four faults mended, one that stays, and three tests made strict again |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |
-| [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
+| [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md), [the last checks](last-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
 | [A strict audit](strict-audit.md) | Call nothing held that was not exercised, and judge by the promised figures | 104 of 145 promises are tried, and the rest name their tests |
 | [The weakened promises](weakened-promises.md) | Read each exception again | A verdict on each of 22 |
 | [An ideal scheduler](ideal-scheduler.md) | Let it take over the runs that miss their aims | It meets them all, so those are bugs |

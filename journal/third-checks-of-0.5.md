@@ -29,7 +29,7 @@ So a host that had run on a stand-in folder never served from its true one again
 The strict audit (seed 2381: 465,958 requests, 163 faults) called nothing broken, 51 promises held, 23 held in part, 38 under open bugs and 33 unchecked. Seeds 33600001 to 33604000 passed.
 Both ran before the repairs above.
 
-**The costs are not known.** A benchmark of 7af6fb2b against these fixes printed nothing before its time limit, on either commit.
+[The last checks](last-checks-of-0.5.md) have the costs of these fixes, and what became of the leads.
 
 ## The contradictions
 

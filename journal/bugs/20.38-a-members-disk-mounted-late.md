@@ -11,7 +11,7 @@
 | a quorum says | the member |
 | --- | --- |
 | nothing, or that it is listed | starts on its data. The other may only be behind, and the quorum may need this one |
-| that it has been removed | erases its data, and joins as a new member. An id is never used again, and the quorum has all that was committed |
+| that it has been removed | sets its data aside (24.100), and joins as a new member. An id is never used again, and the quorum has all that was committed |
 | that theirs is another etcd | refuses to start, and keeps its data. That is the only true catalog if every disk was mounted late |
 
 If all start together there is nobody to ask, so etcd exits once more, and the next start knows. systemd restarts it, and `neap up` now gives a member three tries.

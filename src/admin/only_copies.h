@@ -8,7 +8,7 @@ namespace neap::admin {
 // Whether some of its data may be only on the hosts that are away.
 [[nodiscard]] bool NeedsHostsThatAreAway(const DatabaseView& view);
 
-// A database that needs its silent hosts, of which this is one. Null if there is none.
-[[nodiscard]] const DatabaseView* OneThatNeeds(const Survey& survey, const NodeName& host);
+// What may be only on that silent host, or on any if `host` is empty. Empty if nothing can be.
+[[nodiscard]] std::string OnlyCopyOn(const Survey& survey, const NodeName& host = {});
 
 }  // namespace neap::admin

@@ -48,14 +48,14 @@ void CheckReach(const Survey& survey, const Health& health, Findings& findings) 
     silent.Add(worker.node.name, 0, Severity::kWarning,
                fmt::format("{} does not answer.", worker.node.name));
   }
-  const auto needy = std::ranges::find_if(survey.databases, admin::NeedsHostsThatAreAway);
+  const std::string needy = admin::OnlyCopyOn(survey);
   silent.Report(
       findings, "down",
-      needy == survey.databases.end()
+      needy.empty()
           ? "Start it or, if it is gone for good, run `neap host remove`."
           : fmt::format(
                 "Start it. Keep the disks of silent hosts: they may have the only copies of {}.",
-                needy->record.name));
+                needy));
 }
 
 void CheckNetwork(const Survey& survey, Findings& findings) {

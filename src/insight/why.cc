@@ -106,7 +106,8 @@ std::string LateRemedy(const DatabaseView& view, const PoolHealth& pool) {
   // Before blaming a pool that runs: some slice is often due, and no rewrite reaches such a host.
   if (admin::NeedsHostsThatAreAway(view))
     return BringBack(view) + ". Keep the disks: they may have the only copies.";
-  if (!view.away.empty()) return BringBack(view) + ", or run `neap host remove` and wipe the disk.";
+  if (!view.away.empty())
+    return BringBack(view) + ", or run `neap host remove`, which says whether to keep the disk.";
   if (const std::optional<Hindrance> hindrance = HindranceTo(view, pool)) return hindrance->cure;
   return view.serving() ? "Old files go within moments. If this lasts, run `neap doctor`."
                         : "It catches up once it serves.";

@@ -104,6 +104,7 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
   if (guess > replies.most_bytes() / 2 || !replies.TryHold(guess)) {
     header.room_bytes = kGuaranteedBytes / 2;
   }
+  const Uptime first_try = session.commons.runtime.Now();
   for (;; repeat = true) {
     ++session.commons.counters.batches;
     std::string& out = session.out.text();
@@ -121,6 +122,8 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
     Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
     session.found_no_room = !more;
     NEAP_CO_LET(header.room_bytes, std::move(more));
+    // The next try counts its age anew.
+    if (session.commons.runtime.Now() - first_try >= kHeldUp) session.pipe.attendance().OnHeldUp();
   }
 }
 

@@ -168,6 +168,63 @@ def test_a_member_keeps_the_data_of_another_etcd_and_says_so(cluster):
     assert list(folder.glob("member/wal/*.wal"))
 
 
+def copy_folders(cluster, *members):
+    """Returns a function that puts the copies back. The members must be stopped both times."""
+    folders = {member: cluster.node(member)["dir"] for member in members}
+    for member, folder in folders.items():
+        shutil.copytree(folder, cluster.dir / f"old-{member}")
+
+    def put_back():
+        for member, folder in folders.items():
+            shutil.rmtree(folder)
+            (cluster.dir / f"old-{member}").rename(folder)
+    return put_back
+
+
+class ChangeLost(Exception):
+    pass
+
+
+@pytest.mark.xfail(reason="bug 23.60: a member votes though its folder has gone back",
+                   raises=ChangeLost, strict=True)
+def test_a_member_on_an_old_folder_does_not_elect_one_that_is_behind(cluster, serve):
+    cluster.kill(*MEMBERS)
+    put_back = copy_folders(cluster, "etcd-0")
+    majority = [serve("etcd-0"), serve("etcd-1")]
+    wait_until(lambda: catalog_state(cluster) == "ok")
+    cluster.create("acme").set("kept", "yes")
+    for member in majority:
+        stop(member)
+    put_back()
+    serve("etcd-0")
+    serve("etcd-2")
+    # Once the bug is fixed these two wait, and etcd-1 must be started here.
+    wait_until(lambda: "cannot read" not in catalog_state(cluster))
+    if "catalog rebuild" in (state := catalog_state(cluster)):
+        raise ChangeLost(state)
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_a_majority_that_has_gone_back_does_not_erase_a_later_member(cluster, serve):
+    """Bug 24.100."""
+    folder = Path(cluster.node("etcd-2")["dir"])
+    cluster.kill(*MEMBERS, "etcd-3", "etcd-4")
+    put_back = copy_folders(cluster, "etcd-0", "etcd-1")
+    shutil.rmtree(folder)
+    running = [serve(member) for member in [*MEMBERS, "etcd-3"]]
+    wait_until(lambda: members_up(cluster) == 4)
+    cluster.create("only-known-later")
+    for member in running:
+        stop(member)
+    put_back()
+    for member in ("etcd-0", "etcd-1", "etcd-4"):
+        serve(member)
+    wait_until(lambda: members_up(cluster) == 3 and "cannot read" not in catalog_state(cluster))
+    serve("etcd-2")
+    wait_until(lambda: members_up(cluster) == 4)
+    assert any(b"only-known-later" in log.read_bytes() for log in folder.glob("*/wal/*.wal"))
+
+
 def etcd_findings(cluster):
     return [line for line in cluster.run("doctor", check=False).stdout.splitlines()
             if "etcd's member" in line]

@@ -150,11 +150,11 @@ Task<Result<Outcome>> Remove(admin::Cluster& cluster, const HostOptions& options
     action += ", on your word that its disk has been wiped or destroyed";
   } else if (cluster.FindHost(name)) {
     const admin::Survey survey = co_await admin::SurveyFleet(cluster);
-    const admin::DatabaseView* needy = admin::OneThatNeeds(survey, name);
+    const std::string needy = admin::OnlyCopyOn(survey, name);
     action += " while it is down. ";
-    action += needy == nullptr ? "Purges will not wait for it, so you must wipe or destroy its disk"
-                               : fmt::format("Keep its disk: it may have the only copy of '{}'",
-                                             needy->record.name);
+    action += needy.empty()
+                  ? "Purges will not wait for it, so you must wipe or destroy its disk"
+                  : fmt::format("Keep its disk: it may have the only copy of '{}'", needy);
   }
   if (cluster.FindHost(name)) {
     NEAP_CO_LET(const std::string squeeze, co_await Squeeze(cluster, {name}));

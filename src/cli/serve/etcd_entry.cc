@@ -27,6 +27,7 @@ constexpr Duration kReminderPause = 30s;
 // How long a member with data waits for a quorum, if another member does not list it. That one may
 // only be behind, and the quorum may need this one.
 constexpr Duration kVerdictLimit = 5s;
+constexpr std::string_view kAsideFolder = "removed-member";
 
 // What each other member that runs etcd believes, in the order of their addresses.
 Task<std::vector<os::EtcdRoster>> AskRosters(os::Environment& environment,
@@ -72,16 +73,14 @@ Task<Result<bool>> WasRemoved(os::Environment& environment, const NodeConfig& co
   co_return false;
 }
 
-// The rename comes first, so that a crash leaves no part that looks like a member's data.
-Result<> EraseData(const fs::path& dir) {
-  const fs::path removed = dir / "removed-member";
+// It is kept, since a quorum that has gone back in time does not list a later member either.
+Result<> SetDataAside(const fs::path& dir) {
+  const fs::path removed = dir / kAsideFolder;
   std::error_code ignored;
   fs::remove_all(removed, ignored);
   if (std::rename((dir / "member").c_str(), removed.c_str()) != 0)
     return os::Refused("empty", dir.native());
-  NEAP_TRY(os::SyncFolder(dir));
-  fs::remove_all(removed, ignored);
-  return {};
+  return os::SyncFolder(dir);
 }
 
 class Waiting {
@@ -180,9 +179,11 @@ Result<Entry> AwaitEntry(const NodeConfig& config) {
     Founding::Forget(config);
     NEAP_LET(const bool removed, environment->runtime().Run(WasRemoved(*environment, config)));
     if (!removed) return Entry{config.members};
-    spdlog::warn("etcd has removed the member whose data is in {}, so {} joins as a new one",
-                 config.dir.native(), config.name);
-    NEAP_TRY(EraseData(config.dir));
+    spdlog::warn(
+        "etcd does not list the member whose data is in {}, so {} joins as a new one. The old data "
+        "is kept there, in {}",
+        config.dir.native(), config.name, kAsideFolder);
+    NEAP_TRY(SetDataAside(config.dir));
   }
   Waiting waiting(*environment, config);
   return environment->runtime().Run(waiting.Run());
