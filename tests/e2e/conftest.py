@@ -25,15 +25,6 @@ def pytest_collection_modifyitems(items):
 
 
 @pytest.fixture
-def tmp_path(tmp_path, request):
-    """Only a failed test's folder stays. Those of a whole run would come to over 10 GB."""
-    failures = request.session.testsfailed
-    yield tmp_path
-    if request.session.testsfailed == failures:
-        shutil.rmtree(tmp_path, ignore_errors=True)
-
-
-@pytest.fixture
 def start_cluster(tmp_path_factory):
     """start_cluster("--interval", "5s") takes the flags of `neap up`, and returns a Cluster."""
     with contextlib.ExitStack() as clusters:
