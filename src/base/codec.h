@@ -125,6 +125,9 @@ class Encoder {
     if constexpr (requires { T::kFieldsInV4; }) {
       if (format <= Format::kV4) return T::kFieldsInV4;
     }
+    if constexpr (requires { T::kFieldsInV5; }) {
+      if (format <= Format::kV5) return T::kFieldsInV5;
+    }
     return boost::pfr::tuple_size_v<T>;
   }
 
@@ -142,6 +145,9 @@ class Encoder {
       }
       if constexpr (requires { T::kFieldsInV4; }) {
         if (fields > T::kFieldsInV4) Rare<"codec: a field of format 5">();
+      }
+      if constexpr (requires { T::kFieldsInV5; }) {
+        if (fields > T::kFieldsInV5) Rare<"codec: a field of format 6">();
       }
       return fields;
     }

@@ -8,7 +8,7 @@
 
 namespace neap {
 
-// "0.5.0"
+// "0.6.0"
 [[nodiscard]] const char* Version();
 
 // The newest format that a node of that version can read. Absent if this program does not know it.
@@ -18,6 +18,7 @@ namespace neap {
   if (version.starts_with("0.3.")) return Format::kV3;
   if (version.starts_with("0.4.")) return Format::kV4;
   if (version.starts_with("0.5.")) return Format::kV5;
+  if (version.starts_with("0.6.")) return Format::kV6;
   return std::nullopt;
 }
 

@@ -63,6 +63,7 @@ Setup Setup::Draw(Random& random) {
   if (setup.first_format == kNewestFormat && random.Chance(0.4)) {
     setup.first_format = Format::kV4;
     if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
+    if (random.Chance(0.5)) setup.first_format = Format::kV5;
   }
   return setup;
 }

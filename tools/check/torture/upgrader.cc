@@ -7,12 +7,13 @@
 namespace neap::torture {
 namespace {
 
-static_assert(kOldestLiveFormat == Format::kV3 && kNewestFormat == Format::kV5);
+static_assert(kOldestLiveFormat == Format::kV3 && kNewestFormat == Format::kV6);
 
 // How often a field has been encoded that `format` does not have.
 std::uint64_t CountLaterFields(Format format) {
   return (format < Format::kV4 ? rare_count<"codec: a field of format 4">.load() : 0) +
-         rare_count<"codec: a field of format 5">;
+         (format < Format::kV5 ? rare_count<"codec: a field of format 5">.load() : 0) +
+         rare_count<"codec: a field of format 6">;
 }
 
 }  // namespace
