@@ -303,7 +303,7 @@ class Drills(Deck):
         hosts = self.fleet.ask("db", "show", "pair")["replicas"][:chance.choice((1, 2, 2))]
         with self.levers.killed(ETCD, "etcd emptied"):
             for member in ETCD:
-                shutil.rmtree(f"{self.fleet.scratch}/data/{member}")
+                shutil.rmtree(self.fleet.member_folder(member))
         with self.levers.fault("catalog empty", ["catalog"]):
             time.sleep(2)
             failing = [db for db in DATABASES if wire.error(try_write(db, HOSTS, 3))]

@@ -28,6 +28,7 @@ from .fleet import (
     WRITE,
     Fleet,
     drop_unsynced,
+    shell,
     until,
 )
 from .record import Pen
@@ -103,6 +104,26 @@ class Levers:
                     drop_unsynced(self.fleet.knobs[host], self.fleet.folders(host), power, self.pen)
             yield nodes
             self.fleet.start(*nodes)
+
+    def image_of(self, member: str) -> str:
+        """A copy of an etcd member's folder, as a snapshot of its disk would be."""
+        image = f"{self.fleet.scratch}/image-{member}-{time.time()}"
+        with self.taken[member, "process"]:
+            self.fleet.freeze(member)
+            os.makedirs(folder := self.fleet.member_folder(member), exist_ok=True)
+            shell("cp", "-a", "--sparse=always", folder, image)
+            self.fleet.signal(signal.SIGCONT, member)
+        return image
+
+    @contextlib.contextmanager
+    def rolled_back(self, member: str, image: str) -> Iterator[None]:
+        """It is down meanwhile, and then starts on the image."""
+        with self.killed([member], "an etcd member rolled back") as free:
+            if free:
+                shutil.rmtree(self.fleet.member_folder(member), ignore_errors=True)
+                os.rename(image, self.fleet.member_folder(member))
+            shutil.rmtree(image, ignore_errors=True)
+            yield
 
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[None]:
@@ -314,8 +335,14 @@ class Mishaps(Deck):
         """Always the same one, so that a majority keep their folders."""
         with self.levers.killed(ETCD[-1:], "an etcd member emptied") as members:
             for member in members:
-                shutil.rmtree(f"{self.fleet.scratch}/data/{member}", ignore_errors=True)
+                shutil.rmtree(self.fleet.member_folder(member), ignore_errors=True)
             yield
+
+    def roll_back_an_etcd_member(self, chance: random.Random) -> Fault:
+        """The same one."""
+        image = self.levers.image_of(ETCD[-1])
+        time.sleep(chance.choice((0.3, 2, 5)))
+        return self.levers.rolled_back(ETCD[-1], image)
 
     def lose_packets(self, chance: random.Random) -> Fault:
         return self.levers.cut(

@@ -234,6 +234,9 @@ class Fleet:
     def folders(self, host: str) -> list[str]:
         return [disk + "/neap" for disk in self.disks[host]]
 
+    def member_folder(self, member: str) -> str:
+        return f"{self.scratch}/data/{member}"
+
     def deaths(self, host: str) -> int:
         """How many times in a row it has died, by its own count."""
         with contextlib.suppress(OSError, ValueError), open(
@@ -415,6 +418,11 @@ class Fleet:
         finally:
             apply([], lossy)
 
+    def forget_connections(self, *nodes: str) -> None:
+        """As a machine does that loses power. The kernel would go on sending for a dead process."""
+        for node in nodes:
+            subprocess.run([*self._on(node), "ss", "--kill", "--tcp"], capture_output=True)
+
     # Asking
 
     def command(self, *words: Any, setup: str = "setup") -> list[str]:
@@ -463,6 +471,10 @@ class Fleet:
         if code != 0:
             raise RuntimeError(f"{words} exits {code}: {complaint}")
         return printed
+
+    def etcd_is_whole(self) -> bool:
+        members = (self.ask("status") or {}).get("etcd", [])
+        return len(members) == len(ETCD) and all(member["up"] for member in members)
 
     def http(self, node: str, path: str) -> str:
         with contextlib.suppress(OSError), socket.create_connection(

@@ -19,6 +19,7 @@ from .fleet import RESTLESS, Fleet, shell, until
 from .lasting import Lasting
 from .lone import Lone
 from .mixups import Mixups
+from .old_members import OldMembers
 from .operating import Operating
 from .replica_counts import ReplicaCounts
 from .replies import Replies
@@ -121,7 +122,7 @@ class Trial:
                 self.roll_forward()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
-            self.each_once([Safeguards, ReplicaCounts])
+            self.each_once([Safeguards, ReplicaCounts, OldMembers])
             finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
             if finishing:
@@ -395,14 +396,8 @@ class Trial:
         """No operator purges anything from here on, so the deadline is kept by periodic rewrites
         alone."""
         self.pen.say("calm")
-        members = until(
-            lambda: all(
-                one["up"] for one in (self.fleet.ask("status") or {}).get("etcd", [{"up": False}])
-            ),
-            30,
-            0.5,
-        )
-        if "an etcd member emptied" in self.levers.inflicted:
+        members = until(self.fleet.etcd_is_whole, 30, 0.5)
+        if {"an etcd member emptied", "an etcd member rolled back"} & self.levers.inflicted:
             self.pen.probe(
                 "S18", members, "all of etcd's members are up once the faults have stopped"
             )

@@ -124,7 +124,7 @@ class WaysOut(Drills):
             code = witness.neap(*change, "--timeout", "4s")[0]
             with self.levers.killed(ETCD, "etcd emptied"):
                 for member in ETCD:
-                    shutil.rmtree(f"{self.fleet.scratch}/data/{member}")
+                    shutil.rmtree(self.fleet.member_folder(member))
         with self.levers.fault("catalog empty", ["catalog"]):
             def rebuilt() -> bool:
                 printed = self.fleet.neap("catalog", "rebuild", "--timeout", "15s")[1]
