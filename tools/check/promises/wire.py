@@ -22,7 +22,7 @@ NODES = HOSTS + WORKERS + ETCD
 TWIN = "twin"  # A spare machine, for a copy of a host.
 ADDRESS = {node: SUBNET + str(i + 1) for i, node in enumerate([*NODES, TWIN])}
 CLIENT_PORT = 7400
-LONE = "lone"  # The one host of another cluster, and its database.
+LONE = "lone"  # A cluster on one machine: the host that clients use, and its database.
 ENDPOINT = {node: (address, CLIENT_PORT) for node, address in ADDRESS.items()} | {
     LONE: ("127.0.0.1", 7500)}
 LONGEST_VALUE = 6 << 20
