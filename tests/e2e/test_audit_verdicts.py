@@ -37,6 +37,31 @@ def marker_seen_until(last, missed_s=0.05):
             event("serving", 80)]
 
 
+def claim(at, through=0, last_proved=None, proved=True):
+    history = last_proved and dict(zip(("at", "purged_through"), last_proved))
+    return event("claim", at + 0.1, db="a", t0=at, through=through, source="db show", phases=None,
+                 proved=proved, last_proved=history)
+
+
+def test_a_proved_figure_covers_a_disk_that_has_gone_back_before_its_host_starts():
+    def broken(made, **how):
+        return verdict("P3", *marker_seen_until(25), made, event("started", 30, host="host-0"),
+                       event("rolling back", 20, host="host-0", **how)) == "BROKEN"
+
+    assert broken(claim(21, through=15))
+    assert broken(claim(23, last_proved=(21, 15)))
+    assert not broken(claim(19, through=15))
+    assert not broken(claim(21, last_proved=(19, 15)))
+    assert not broken(claim(21, through=15), given_up=True)
+    assert not broken(claim(21, through=15, proved=False))
+
+
+def test_what_was_last_proved_may_not_fall():
+    first = claim(20, last_proved=(20, 15))
+    assert verdict("P17", first, claim(21, last_proved=(20, 15))) == "held"
+    assert verdict("P17", first, claim(21, last_proved=(18, 14))) == "BROKEN"
+
+
 @pytest.mark.parametrize("promise, kind", [
     ("W8", "bits flipped in run files"), ("W22", "disk emptied"), ("W26", "machine paused"),
     ("S8", "full disk"), ("W20", "wrong clock"), ("W1", "power loss"), ("B5", "pool killed")])

@@ -446,7 +446,8 @@ class Damage(Deck):
         self.old_images: list[str] = []
 
     def deck(self) -> list[Callable[..., Any]]:
-        return [card for card in super().deck() if card not in (self.deck, self.prepare)]
+        return [card for card in super().deck()
+                if card not in (self.deck, self.prepare, self.take_image, self.put_back)]
 
     def _flip(
         self, paths: Sequence[str], chance: random.Random, what: str = "bits flipped"
@@ -482,7 +483,7 @@ class Damage(Deck):
                         else os.remove(path)
                     )
 
-    def _take_image(self, host: str, name: str) -> str:
+    def take_image(self, host: str, name: str) -> str:
         shutil.rmtree(image := f"{self.fleet.scratch}/{name}", ignore_errors=True)
         self.fleet.freeze(host)
         for i, folder in enumerate(self.fleet.folders(host)):
@@ -490,23 +491,27 @@ class Damage(Deck):
         self.fleet.signal(signal.SIGCONT, host)
         return image
 
+    def put_back(self, host: str, image: str, disks: list[tuple[int, str]]) -> None:
+        """While the host is down."""
+        self.pen("rolling back", host=host)
+        for i, folder in disks:
+            shutil.rmtree(folder)
+            shutil.copytree(f"{image}/{i}", folder)
+
     def _go_back(
         self, host: str, image: str, disks: list[tuple[int, str]], chance: random.Random
     ) -> None:
         with self._down(host, "disk rolled back", chance):
-            self.pen("rolling back", host=host)
-            for i, folder in disks:
-                shutil.rmtree(folder)
-                shutil.copytree(f"{image}/{i}", folder)
+            self.put_back(host, image, disks)
         self.levers.note_its_start(host)
 
     def prepare(self, damage: Callable[..., None], host: str) -> None:
         """Called a round before that damage is done."""
         if damage == self.roll_back_far:
-            self.old_images.append(self._take_image(host, f"image-{time.time()}"))
+            self.old_images.append(self.take_image(host, f"image-{time.time()}"))
 
     def roll_back(self, host: str, chance: random.Random) -> None:
-        image, disks = self._take_image(host, "image"), list(enumerate(self.fleet.folders(host)))
+        image, disks = self.take_image(host, "image"), list(enumerate(self.fleet.folders(host)))
         time.sleep(chance.choice((0.3, 2, 5)))
         self._go_back(host, image, chance.choice((disks, [chance.choice(disks)])), chance)
 

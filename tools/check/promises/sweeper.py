@@ -21,6 +21,8 @@ _NAME, _END = 14, 0xFE
 _KINDS = bytes(1 if 0xA0 <= byte < 0xE0 else 2 if byte == _END else 0 for byte in range(256))
 _SHAPE = b"\1" * _NAME + b"\2"
 _RUN_MAGIC = b"neap run 1\n"  # A sealed file lacks it.
+# What a claim rested on, as far as the command tells.
+TESTIMONIES = ("holders", "away", "primary", "in_sync", "removed_hosts", "former_folders")
 
 
 def new_marker() -> bytes:
@@ -138,7 +140,8 @@ class Sweeper:
 
 
 def note_claim(pen: Pen, shown: Event, asked: float, source: str) -> None:
-    """From the JSON of a command that describes a database."""
+    """From the JSON of a command that describes a database. Before version 0.6 there was no
+    `last_proved`, and the figure could rest on a host that had not answered."""
     pen(
         "claim",
         db=shown["name"],
@@ -146,6 +149,9 @@ def note_claim(pen: Pen, shown: Event, asked: float, source: str) -> None:
         t0=asked,
         source=source,
         phases=shown.get("phases"),
+        proved="last_proved" in shown,
+        last_proved=shown.get("last_proved"),
+        testimonies={name: shown[name] for name in TESTIMONIES if name in shown},
     )
 
 

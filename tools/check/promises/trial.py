@@ -15,6 +15,7 @@ from typing import Any
 from . import cells, chores, drills, faults, record, steady, sweeper, tenants, wire
 from .aims import AtJobs, AtPrimaries
 from .drills import Drills
+from .false_claims import FalseClaims
 from .fleet import RESTLESS, Fleet, shell, until
 from .lasting import Lasting
 from .lone import Lone
@@ -122,7 +123,7 @@ class Trial:
                 self.roll_forward()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
-            self.each_once([Safeguards, ReplicaCounts, OldMembers])
+            self.each_once([Safeguards, FalseClaims, ReplicaCounts, OldMembers])
             finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
             if finishing:

@@ -1,10 +1,13 @@
 """Whether any marker outlasted a claim of purging, or its deadline."""
+import itertools
 import math
 import re
+from collections.abc import Iterator
 
 from ..record import Event
+from ..wire import ETCD
 from .hearing import EXPIRY_SLACK_S, Hearing, grouped
-from .outages import Outages
+from .outages import Outages, nodes_of
 
 CLOCK_SLACK_S = 0.1  # How far a database's time may be from a backup's clock.
 
@@ -17,30 +20,48 @@ def kind_of(marker: Event) -> str:
     )
 
 
+def histories(claims: list[Event]) -> Iterator[Event]:
+    """Each `last_proved`, as a claim about the disks as they were at its time."""
+    seen = set()
+    for claim in claims:
+        if (last := claim.get("last_proved")) and (key := (claim["db"], last["at"])) not in seen:
+            seen.add(key)
+            yield claim | dict(through=last["purged_through"], t0=min(last["at"], claim["t0"]),
+                               source=claim["source"] + ", in last_proved,")
+
+
 class Claims:
     """What `db show`, `db purge` and `db drop` said had gone."""
 
     def __init__(self, hearing: Hearing) -> None:
         self.events = hearing.events
-        self.purges = grouped(self.events["claim"], "db")
+        self.purges = grouped(sorted([*self.events["claim"], *histories(self.events["claim"])],
+                                     key=lambda one: float(one["t"])), "db")
         self.drops = grouped(self.events["dropped"], "db")
         self.copies = grouped(self.events["copying"], "source")
         self.copied = {one["db"]: one["t1"] for one in self.events["copied"]}
         self.ids = hearing.database_ids()
 
-    def void_before(self, sighting: Event) -> float:
-        """A claim covers a disk that has gone back only if it is made once its host has started."""
+    def void_before(self, sighting: Event, proved: bool = False) -> float:
+        """No claim covers a disk that goes back afterwards. One that is `proved` covers it from
+        then on, unless its host was given up. Others do once the host has started."""
         host = sighting["node"]
-        back: float = max((one["t"] for one in self.events["rolling back"]
-                           if one["host"] == host and one["t"] <= sighting["last"]), default=0)
-        return back and next((one["t"] for one in self.events["started"]
-                              if one["host"] == host and one["t"] > back), math.inf)
+        backs = [one for one in self.events["rolling back"]
+                 if one["host"] == host and one["t"] <= sighting["last"]]
+        if not backs:
+            return 0
+        back = float(backs[-1]["t"])
+        if proved and not backs[-1].get("given_up"):
+            return back
+        return next((one["t"] for one in self.events["started"]
+                     if one["host"] == host and one["t"] > back), math.inf)
 
     def against(self, db: str, deleted: float, sighting: Event) -> Event | None:
         """The first that the sighting refutes."""
-        since = self.void_before(sighting)
+        since = {proved: self.void_before(sighting, proved) for proved in (False, True)}
         return next((one for one in self.purges[db] + self.drops[db]
-                     if since <= one["t0"] and one["t"] <= sighting["last"]
+                     if since[one.get("proved", False)] <= one["t0"]
+                     and one["t"] <= sighting["last"]
                      and (sighting["node"] not in one["but"] if "but" in one
                           else deleted + CLOCK_SLACK_S < one["through"])), None)
 
@@ -69,6 +90,23 @@ def purging(hearing: Hearing) -> None:
     for window in events["steadfast"]:
         steadfast(hearing, window, [pair for pair in sightings if pair[0]["node"] != window["but"]])
     count_markers(hearing, claims, outages, own)
+    for db, made in grouped(events["claim"], "db").items():
+        never_falls(hearing, db, made)
+
+
+def never_falls(hearing: Hearing, db: str, claims: list[Event]) -> None:
+    """Of two reports, one after the other. With etcd away a report may have an older record, and
+    a lost catalog may take the latest notes with it."""
+    shown = [one for one in claims if one.get("last_proved")]
+    for earlier, later in itertools.pairwise(shown):
+        before, after = (one["last_proved"]["purged_through"] for one in (earlier, later))
+        unsure = any(nodes_of(fault) & {"catalog", "clock", *ETCD}
+                     for fault in hearing.faults_during(earlier["t0"], later["t"]))
+        if earlier["t"] < later["t0"] and after < before and not unsure:
+            hearing.broken("P17", f"`last_proved` of {db} fell from {hearing.at(before)} to"
+                           f" {hearing.at(after)} at {hearing.at(later['t'])}")
+    if len(shown) > 1:
+        hearing.checked("P17", "readings", len(shown))
 
 
 def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting: Event,
@@ -81,6 +119,8 @@ def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting:
         promise = "P5" if "but" in claim else "P4" if claim["source"] == "db purge" else "P3"
         said = (f"it was purged through {hearing.at(claim['through'])}" if "through" in claim
                 else "it was erased there")
+        if claim.get("testimonies"):
+            said += f", by {claim['testimonies']}"
         if last - 60 < claims.void_before(sighting):
             said += ". That host had started on an old disk"
         hearing.broken(promise + kind_of(marker), (
