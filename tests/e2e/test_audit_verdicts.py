@@ -44,15 +44,14 @@ def claim(at, through=0, last_proved=None, proved=True):
 
 
 def test_a_proved_figure_covers_a_disk_that_has_gone_back_before_its_host_starts():
-    def broken(made, **how):
+    def broken(made):
         return verdict("P3", *marker_seen_until(25), made, event("started", 30, host="host-0"),
-                       event("rolling back", 20, host="host-0", **how)) == "BROKEN"
+                       event("rolling back", 20, host="host-0")) == "BROKEN"
 
     assert broken(claim(21, through=15))
     assert broken(claim(23, last_proved=(21, 15)))
     assert not broken(claim(19, through=15))
     assert not broken(claim(21, last_proved=(19, 15)))
-    assert not broken(claim(21, through=15), given_up=True)
     assert not broken(claim(21, through=15, proved=False))
 
 

@@ -145,6 +145,7 @@ class Fleet:
         self.program, self.scratch, self.logs, self.pen = program, scratch, logs, pen
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.meant_to_run: set[str] = set()
+        self.to_give_up: dict[str, set[str]] = {}  # Ids of folders, at each host's next start.
         self.cuts: list[tuple[str, str, int]] = []
         self.lock = threading.RLock()
         self.excused_until = dict.fromkeys(
@@ -274,6 +275,8 @@ class Fleet:
     def start(self, *nodes: str) -> None:
         for node in nodes:
             flags = ["--slots", "8"] if node in WORKERS else []
+            for folder in self.to_give_up.pop(node, ()):
+                flags += ["--give-up-folder", folder]
             flags += ["--dir", *self.folders(node)] if node in HOSTS else []
             with self.lock:
                 self.kill(node)

@@ -22,7 +22,8 @@ _KINDS = bytes(1 if 0xA0 <= byte < 0xE0 else 2 if byte == _END else 0 for byte i
 _SHAPE = b"\1" * _NAME + b"\2"
 _RUN_MAGIC = b"neap run 1\n"  # A sealed file lacks it.
 # What a claim rested on, as far as the command tells.
-TESTIMONIES = ("holders", "away", "primary", "in_sync", "removed_hosts", "former_folders")
+TESTIMONIES = ("holders", "away", "primary", "in_sync", "removed_hosts", "former_folders",
+               "why_unknown")
 
 
 def new_marker() -> bytes:

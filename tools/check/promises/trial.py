@@ -4,6 +4,7 @@ import argparse
 import itertools
 import multiprocessing
 import random
+import re
 import shutil
 import threading
 import time
@@ -288,6 +289,20 @@ class Trial:
             raise Stuck(states)
         self.pen("settled")
 
+    def give_up_wiped_folders(self) -> None:
+        """As docs/disks.md says, or `purged_through` would be unknown for the rest of the trial.
+        Call it only when every folder that a host has left is gone for good."""
+        if self.fleet.on_earlier_program or self.damage.old_images:
+            return
+        left = set(re.findall(r"(host-\d) no longer finds its data folder (\w+)",
+                              str(self.fleet.neap("purges")[1])))
+        for host in sorted({host for host, _ in left}):
+            with self.levers.stopped(host):
+                self.fleet.to_give_up[host] = {folder for one, folder in left if one == host}
+            until(lambda: self.fleet.ready(host), 30)
+            self.recover(f"{host} gave up its former folders", time.time())
+            self.settle(verify=False)
+
     def drills(self, kinds: Sequence[type[Drills]], seconds: float) -> None:
         """As many as fit the time. Consecutive seeds begin at different ones."""
         decks = itertools.zip_longest(*(kind(self).deck() for kind in kinds))
@@ -295,6 +310,7 @@ class Trial:
         deck = [drill for drill in deck if drill.__name__ in self.options.only] or deck
         for number in itertools.count(self.seed * 5):
             self.settle(verify=False)
+            self.give_up_wiped_folders()
             if time.time() > end:
                 return
             self.pen.say(f"drill: {(drill := deck[number % len(deck)]).__name__}")
@@ -308,6 +324,7 @@ class Trial:
                 drill(self.chance_for("drill", drill.__name__))
                 self.recover(drill.__name__, time.time())
                 self.settle(verify=False)
+                self.give_up_wiped_folders()
 
     def roll_forward(self) -> None:
         """Restarts one node at a time on the new program. The cluster keeps its old format."""
@@ -392,6 +409,7 @@ class Trial:
             for thread in working:
                 thread.join()
             self.settle(verify=True)
+            self.give_up_wiped_folders()
 
     def calm(self, load: list[BaseProcess], sweeps: BaseProcess) -> None:
         """No operator purges anything from here on, so the deadline is kept by periodic rewrites

@@ -101,7 +101,7 @@ class WaysOut(Drills):
         witness = Witness(self.trial.operator)
         host = chance.choice(witness.shown()["in_sync"])
         with self.levers.killed([host]):
-            self.pen("rolling back", host=host, given_up=True)
+            self.pen("rolling back", host=host)
             self.trial.operator.insist(chance, "host", "remove", host, "--yes",
                                        done_if=("no host", "no node", "no such", "removed"))
             witness.fill("first")

@@ -44,14 +44,11 @@ class Claims:
 
     def void_before(self, sighting: Event, proved: bool = False) -> float:
         """No claim covers a disk that goes back afterwards. One that is `proved` covers it from
-        then on, unless its host was given up. Others do once the host has started."""
+        then on, and others once its host has started."""
         host = sighting["node"]
-        backs = [one for one in self.events["rolling back"]
-                 if one["host"] == host and one["t"] <= sighting["last"]]
-        if not backs:
-            return 0
-        back = float(backs[-1]["t"])
-        if proved and not backs[-1].get("given_up"):
+        back: float = max((one["t"] for one in self.events["rolling back"]
+                           if one["host"] == host and one["t"] <= sighting["last"]), default=0)
+        if proved or not back:
             return back
         return next((one["t"] for one in self.events["started"]
                      if one["host"] == host and one["t"] > back), math.inf)
@@ -165,4 +162,4 @@ def count_markers(hearing: Hearing, claims: Claims, outages: Outages,
         due = deleted + hearing.deadline_s(db)
         if (deadline := outages.deadline(db, node, due, due)) < watched_until:
             hearing.checked(("B9 P1" if deadline == due else "B9 P2") + kind_of(marker), what)
-    hearing.checked("P3", "claims", len(hearing.events["claim"]))
+    hearing.checked("P3", "claims", sum(bool(one["through"]) for one in hearing.events["claim"]))
