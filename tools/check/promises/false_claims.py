@@ -38,7 +38,8 @@ class FalseClaims(Drills):
             witness.neap("purge", "--wait")
             witness.shown()
             with self.levers.killed([host], "disk rolled back"):
-                self.trial.damage.put_back(host, image, list(enumerate(self.fleet.folders(host))))
+                disks = list(enumerate(self.fleet.folders(host)))
+                self.trial.damage.put_back(host, image, disks, in_place=True)
                 self._ask_beside_the_secret(witness, host, deleted, chance.choice((1, 10)),
                                             "a silent folder that went back")
             self.levers.note_its_start(host)

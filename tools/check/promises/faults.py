@@ -491,18 +491,23 @@ class Damage(Deck):
         self.fleet.signal(signal.SIGCONT, host)
         return image
 
-    def put_back(self, host: str, image: str, disks: list[tuple[int, str]]) -> None:
-        """While the host is down."""
+    def put_back(self, host: str, image: str, disks: list[tuple[int, str]],
+                 in_place: bool) -> None:
+        """While the host is down. A host can tell a copy by its folders' inodes. One that is
+        `in_place` keeps them, as a disk does that goes back to a snapshot."""
         self.pen("rolling back", host=host)
         for i, folder in disks:
-            shutil.rmtree(folder)
-            shutil.copytree(f"{image}/{i}", folder)
+            if in_place:
+                shell("find", folder, "-not", "-type", "d", "-delete")
+            else:
+                shutil.rmtree(folder)
+            shutil.copytree(f"{image}/{i}", folder, dirs_exist_ok=True)
 
     def _go_back(
         self, host: str, image: str, disks: list[tuple[int, str]], chance: random.Random
     ) -> None:
         with self._down(host, "disk rolled back", chance):
-            self.put_back(host, image, disks)
+            self.put_back(host, image, disks, in_place=chance.random() < 0.5)
         self.levers.note_its_start(host)
 
     def prepare(self, damage: Callable[..., None], host: str) -> None:
