@@ -379,7 +379,7 @@ class Trial:
             if time.time() > end:
                 while self.damage.old_images:  # They were for the round that does not come.
                     shutil.rmtree(self.damage.old_images.pop())
-                return
+                return self.give_up_wiped_folders()
             (damage, victim), upcoming = upcoming, plan(number + 1)
             chance = self.chance_for("round", number)
             self.fleet.ask(
