@@ -4,10 +4,12 @@
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
 #   make known-issues   shows the open bugs on real processes, as root; each test is expected to fail
+#   make soak       the long checks: end to end under each sanitizer, all of clang-tidy, and 3,000 seeds
 #   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
 #   make promises   audits real nodes against the saved list of promises, as root; PROMISES='--seed 1'
 #   make bench      runs the benchmarks; BENCH='main-job --runs 1' chooses among them
 #   make lint       runs `style` (clang-format, flake8, mypy, ESLint and ShellCheck) and the much slower `tidy`
+#                   `make tidy` checks what has changed since the last release; SINCE= checks everything
 #   make package    builds a .deb in build/
 
 PRESET ?= release
@@ -21,6 +23,12 @@ CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 JS_FILES = $(shell find src tests -name '*.js')
 SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
 ESLINT := build/eslint
+LAST_RELEASE := 1509e6ae
+SINCE ?= $(LAST_RELEASE)
+# The commit chooses them, so that each change meets new ones.
+SEEDS ?= $(shell first=$$(( 0x$$(git rev-parse --short=6 HEAD) * 10000 )); echo $$first..$$(( first + 2999 )))
+# Which of the end-to-end tests to run, as pytest's -m has it.
+MARKS ?= $(if $(filter release,$(PRESET)),,not release_only)
 
 # An end-to-end test runs a whole cluster, which wants a few cores to itself.
 CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
@@ -28,7 +36,7 @@ CLUSTERS := $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 THREADED := --label-regex '^(os|objects)$$'
 THREADED_TARGETS := --target os_test objects_test neap neap-load neap-fleet neap-garbling audit detour later
 
-.PHONY: neap configure demo test known-issues faults promises bench lint style tidy package clean
+.PHONY: neap configure demo test test-programs test-parts test-processes soak known-issues faults promises bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -40,17 +48,30 @@ configure:
 demo: neap
 	$(BUILD)/neap demo
 
-test: configure
+test: test-parts
+	$(MAKE) test-processes
+
+test-programs: configure
 	@$(NEED) test package
 	@packaging/install-node $(NODE)
 	@packaging/install-seaweedfs $(SEAWEEDFS)
 	@packaging/build-release build/release
 	cmake --build $(BUILD) -j $(JOBS) $(if $(filter tsan,$(PRESET)),$(THREADED_TARGETS))
+
+test-parts: test-programs
 	PATH="$(SEAWEEDFS)/bin:$$PATH" \
 	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
+
+test-processes: test-programs
 	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
-	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e $(if $(filter release,$(PRESET)),,-m 'not release_only')
+	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e -m '$(MARKS)'
+
+soak: test-programs
+	$(BUILD)/torture --seeds $(SEEDS) --jobs $(JOBS)
+	$(MAKE) tidy SINCE=
+	$(MAKE) test-processes PRESET=asan MARKS='not release_only and not sanitized_in_ci'
+	$(MAKE) test-processes PRESET=tsan MARKS='not release_only and not sanitized_in_ci'
 
 # These mostly wait.
 known-issues: neap
@@ -91,8 +112,8 @@ $(ESLINT)/node_modules: $(wildcard tools/check/eslint/*)
 
 tidy: configure
 	@$(NEED) lint
-	cmake --preset $(PRESET)
-	run-clang-tidy-19 -p $(BUILD) -j $(JOBS) -quiet '^$(CURDIR)/(src|tests|tools)/'
+	cmake --build $(BUILD) -j $(JOBS)
+	$(PYTHON) tools/check/tidy.py --build $(BUILD) --jobs $(JOBS) $(if $(SINCE),--since $(SINCE))
 
 package: neap
 	@$(NEED) package

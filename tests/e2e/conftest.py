@@ -24,12 +24,32 @@ def pytest_collection_modifyitems(items):
         items.insert(number * stretch, item)
 
 
+FOLDERS = pytest.StashKey[list[Path]]()
+FAILED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Removes a test's folders unless it has failed, or a run would leave 12 GB. This comes after
+    all of its teardowns, which may read them."""
+    report = (yield).get_result()
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    if report.when == "teardown" and not item.stash[FAILED]:
+        for folder in filter(None, [*item.stash.get(FOLDERS, []), item.funcargs.get("tmp_path")]):
+            shutil.rmtree(folder, ignore_errors=True)
+
+
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(request, tmp_path_factory):
     """start_cluster("--interval", "5s") takes the flags of `neap up`, and returns a Cluster."""
+    folders = request.node.stash.setdefault(FOLDERS, [])
+
+    def start(*flags):
+        folders.append(tmp_path_factory.mktemp("cluster"))
+        return clusters.enter_context(harness.running_cluster(folders[-1], *flags))
+
     with contextlib.ExitStack() as clusters:
-        yield lambda *flags: clusters.enter_context(
-            harness.running_cluster(tmp_path_factory.mktemp("cluster"), *flags))
+        yield start
 
 
 @pytest.fixture

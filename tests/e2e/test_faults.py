@@ -22,6 +22,7 @@ def fault_run(folder, port, *options):
         warnings.warn("the fault run had no partitions, which need root")
 
 
+@pytest.mark.sanitized_in_ci
 def test_every_promise_holds_while_nodes_fail_under_load(tmp_path, port):
     fault_run(tmp_path, port, "--seeds", "1", "--for", "25", "--gap", "1")
 

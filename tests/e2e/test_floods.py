@@ -74,6 +74,7 @@ def test_floods_of_every_command(bench):
 
 
 @pytest.mark.long
+@pytest.mark.sanitized_in_ci
 def test_floods_bring_no_wrong_reply_and_no_memory_error(start_cluster):
     """This one runs under the sanitizers, so it judges neither time nor size."""
     cluster = Bench(start_cluster("--memory", MEMORY, "--cache", CACHE)).cluster

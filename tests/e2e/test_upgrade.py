@@ -1,4 +1,4 @@
-"""A running cluster of 0.3 or 0.4 is upgraded, taken back and upgraded, under load."""
+"""A running cluster of 0.3, 0.4 or 0.5 is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
@@ -18,8 +18,8 @@ from tools.check.faults.network import Loopback
 from tools.local_cluster import wait_until
 
 RELEASES = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
-OLD_FORMATS = {"0.3": 3, "0.4": 4}
-NEW_FORMAT = 5
+OLD_FORMATS = {"0.3": 3, "0.4": 4, "0.5": 5}
+NEW_FORMAT = 6
 BUILD = Path(NEAP).parent
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
