@@ -7,9 +7,13 @@
 namespace neap::replication {
 namespace {
 
-// One part goes in each of these, whatever a commit takes, so that distance does not slow it.
+// One part goes in each of these, without waiting for the last, so that distance slows it little.
 constexpr Duration kPartTime = 1ms;
-// So the largest transaction takes half a second.
+// But only so much is on its way. More would queue in a slow disk's log, ahead of the neighbours'
+// writes, and for so long that the disk would pass for stalled.
+constexpr std::size_t kPiecesOnTheirWay = 16;
+constexpr std::size_t kLonePiecesOnTheirWay = 128;
+// So the largest transaction takes half a second, on disks that keep up.
 constexpr std::size_t kMostParts = 512;
 // A loop whose turns are long makes up for this many.
 constexpr int kMostPartsAtOnce = 8;
@@ -22,14 +26,24 @@ std::size_t Cutter::PartBytes(std::size_t size_bytes) const {
   return size_bytes <= 2 * usual ? size_bytes : std::max(usual, size_bytes / kMostParts);
 }
 
-LogIndex Cutter::Release(const History& history, LogIndex released, Uptime now) {
+bool Cutter::HasNext(const History& history, LogIndex stored, LogIndex released) const {
+  if (released == history.last().index) return false;
+  if (history.at(released + 1).part == Part::kWhole) return true;
+  std::size_t bytes = 0;
+  for (LogIndex index = std::max(stored, history.committed()) + 1; index <= released; ++index) {
+    if (history.at(index).part != Part::kWhole) bytes += history.at(index).body.size();
+  }
+  return bytes < (crowded_ ? kPiecesOnTheirWay : kLonePiecesOnTheirWay) * piece_bytes_;
+}
+
+LogIndex Cutter::Release(const History& history, LogIndex stored, LogIndex released, Uptime now) {
   if (!crowded_) next_part_ = now;
   // Time is made up only within one transaction.
   if (released <= history.base() || history.at(released).part != Part::kLeading) {
     next_part_ = std::max(next_part_, now);
   }
   next_part_ = std::max(next_part_, now - (kMostPartsAtOnce * kPartTime));
-  for (; released < history.last().index; ++released) {
+  for (; HasNext(history, stored, released); ++released) {
     if (history.at(released + 1).part == Part::kWhole) continue;
     if (next_part_ > now) break;
     next_part_ += kPartTime;

@@ -25,9 +25,13 @@ class Cutter {
   [[nodiscard]] bool MayCut(std::size_t size_bytes) const { return size_bytes > 2 * piece_bytes_; }
   // The size of the parts for writes of this size. It is that size if they need no cutting.
   [[nodiscard]] std::size_t PartBytes(std::size_t size_bytes) const;
-  // The last entry that may be stored and sent now, of those after `released`.
-  [[nodiscard]] LogIndex Release(const History& history, LogIndex released, Uptime now);
-  // How long it will be until there are more, if there are any.
+  // The last entry that may be stored and sent now, of those after `released`. The slowest disk
+  // has those up to `stored`.
+  [[nodiscard]] LogIndex Release(const History& history, LogIndex stored, LogIndex released,
+                                 Uptime now);
+  // Whether an entry follows `released`, and need not wait for the slowest disk.
+  [[nodiscard]] bool HasNext(const History& history, LogIndex stored, LogIndex released) const;
+  // How long it will be until that one may go.
   [[nodiscard]] Duration Pause(Uptime now) const;
 
  private:

@@ -189,13 +189,31 @@ LogIndex Primary::Log(Entry entry) {
 
 // All the entries of one turn of the loop go to the disk and to the backups together.
 void Primary::Dispatch() {
-  const Uptime now = context_.runtime.Now();
-  store_.Persist(cutter_.Release(store_.history(), store_.persisted(), now));
+  store_.Persist(cutter_.Release(store_.history(), StoredBySlowest(), store_.persisted(),
+                                 context_.runtime.Now()));
   for (Follower& follower : followers_) follower.Send();
-  if (store_.persisted() < last().index) dispatch_.Set(cutter_.Pause(now), [this] { Dispatch(); });
+  DispatchRest();
+}
+
+void Primary::DispatchRest() {
+  if (dispatch_.pending() || store_.persisted() == last().index ||
+      !cutter_.HasNext(store_.history(), StoredBySlowest(), store_.persisted())) {
+    return;
+  }
+  dispatch_.Set(cutter_.Pause(context_.runtime.Now()), [this] { Dispatch(); });
+}
+
+// Not the commit: that may wait for a follower that is catching up, which needs every entry.
+LogIndex Primary::StoredBySlowest() const {
+  LogIndex stored = store_.held();
+  for (const Follower& follower : followers_) {
+    if (follower.required && follower.sound()) stored = std::min(stored, follower.held());
+  }
+  return stored;
 }
 
 void Primary::Advance() {
+  DispatchRest();
   const LogIndex held = std::min(store_.held(), followers_.Held());
   // An inherited entry could still lose to a later epoch's, until one of this epoch follows it.
   if (held < first_index_ || held <= store_.history().committed()) return;
@@ -255,6 +273,7 @@ void Primary::OnFollowerChanged() {
   });
   abandoned_ = followed ? Uptime::max() : std::min(abandoned_, context_.runtime.Now());
   if (started_ && ShortOfSpace()) engine_.OnShortOfSpace();
+  DispatchRest();
   membership_.Wake();
   followers_.Wake();
   confirmations_.Review();
@@ -307,6 +326,7 @@ bool Primary::FinishJobs() {
 Task<bool> Primary::Pause() {
   paused_ = true;
   cutter_.set_crowded(false);
+  DispatchRest();
   engine_.PutDownLines();
   requests_.TurnAway();
   const LogIndex in_flight = last().index;

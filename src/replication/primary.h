@@ -115,6 +115,9 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   LogIndex Log(bool is_edit, Bytes body);
   LogIndex Log(Entry entry);
   void Dispatch();
+  // Has the entries that were held back go, once they may.
+  void DispatchRest();
+  [[nodiscard]] LogIndex StoredBySlowest() const;
   void Advance();
   Task<> Committed(LogIndex index);
 

@@ -63,6 +63,30 @@ TEST_F(LargeWrite, ANeighbourCommitsBetweenItsParts) {
   EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
 }
 
+// Bug 24.121. They would queue in its log, ahead of every other tenant's writes.
+TEST_F(LargeWrite, PartsWaitForTheSlowestDisk) {
+  for (const std::size_t slow : {primary_, backup()}) {
+    EXPECT_EQ(AsNeighbour({"SET", "k", "w"}), "OK");
+    reply_ = {};
+    BeginWrite();
+    cluster_.machine(slow).disk().Stall(600ms);
+    cluster_.world().RunFor(500ms);
+    const replication::Store& store = cluster_.replica(primary_).store();
+    std::size_t waiting_bytes = 0;
+    for (LogIndex index = store.history().committed(); index < store.persisted(); ++index) {
+      waiting_bytes += store.history().at(index + 1).body.size();
+    }
+    EXPECT_LT(waiting_bytes, 3 * kMiB);
+    EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
+  }
+}
+
+TEST_F(LargeWrite, PartsGoOnWithoutABackupThatDies) {
+  BeginWrite();
+  cluster_.machine(backup()).Kill();
+  EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
+}
+
 TEST_F(LargeWrite, TheNextPrimaryJoinsThem) {
   BeginWrite();
   EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
