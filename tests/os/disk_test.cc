@@ -1,13 +1,27 @@
 #include "os/disk.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <thread>
 
 #include "os/files.h"
 #include "tests/os/fixture.h"
+
+namespace {
+std::atomic<int> range_sync_error = 0;
+}
+
+// It takes the place of the C library's.
+extern "C" int sync_file_range(int fd, off64_t offset, off64_t count, unsigned flags) {
+  if (range_sync_error == 0) return syscall(SYS_sync_file_range, fd, offset, count, flags);
+  errno = range_sync_error;
+  return -1;
+}
 
 namespace neap::os {
 namespace {
@@ -30,6 +44,18 @@ struct DiskTest : OsTest {
   Runtime runtime;
   std::unique_ptr<io::Disk> disk = Must(OpenDisk(runtime, folder() / "a" / "node"));
 };
+
+// Bug 25.31.
+TEST_F(DiskTest, AKernelThatCannotSyncARangeStillTakesWrites) {
+  const auto file = Do(disk->Create("file"));
+  const auto write = [&](int error) {
+    range_sync_error = error;
+    return runtime.Run(file->Write(0, Bytes(std::string("text")), Lane::kBulk)).has_value();
+  };
+  EXPECT_TRUE(write(ENOSYS));
+  EXPECT_FALSE(write(EIO));
+  EXPECT_TRUE(write(0));
+}
 
 // The disk of a host, which has a span and a segment. Another program then copies files in.
 struct CustodyTest : DiskTest {
