@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -37,6 +38,17 @@ def pytest_runtest_makereport(item):
     if report.when == "teardown" and not item.stash[FAILED]:
         for folder in filter(None, [*item.stash.get(FOLDERS, []), item.funcargs.get("tmp_path")]):
             shutil.rmtree(folder, ignore_errors=True)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def roomy_disk():
+    """See roomy_disk.c. Some tests run nodes as another user, who must be able to read it."""
+    with tempfile.TemporaryDirectory() as folder, pytest.MonkeyPatch.context() as patch:
+        os.chmod(folder, 0o755)
+        subprocess.run(["clang-19", "-shared", "-fPIC", "-o", f"{folder}/roomy_disk.so",
+                        Path(__file__).with_name("roomy_disk.c")], check=True)
+        patch.setenv("LD_PRELOAD", f"{folder}/roomy_disk.so")
+        yield
 
 
 @pytest.fixture

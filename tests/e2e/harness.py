@@ -28,7 +28,11 @@ CRASH = re.compile(r"Sanitizer|runtime error:|neap: bug at|terminate called")
 
 def neap(*args, check=True, timeout=180, **options):
     """Runs the program. With check=False it may fail, but it must never crash."""
+    env = options.pop("env", None) or os.environ
+    # A test's own library comes before the one that conftest.py preloads.
+    libraries = " ".join(one.get("LD_PRELOAD", "") for one in (env, os.environ))
     done = subprocess.run([NEAP, *map(str, args)], capture_output=True, text=True, timeout=timeout,
+                          env={**env, "LD_PRELOAD": libraries},
                           **{"stdin": subprocess.DEVNULL, **options})
     report = f"neap {' '.join(map(str, args))[:200]}: exit {done.returncode}\n{done.stderr}"
     assert done.returncode in ((0,) if check else (0, 1, 2)), report

@@ -82,7 +82,8 @@ class Cluster:
         return os.environ | restless | {
             "NEAP_STICK": str(self.stick(node)),
             "NEAP_DUMPABLE": "true",  # To look at its open files.
-            "NEAP_AILMENT": str(self.ailment(node)), "LD_PRELOAD": str(self.library),
+            "NEAP_AILMENT": str(self.ailment(node)),
+            "LD_PRELOAD": f"{self.library} {os.environ.get('LD_PRELOAD', '')}",
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
 
     def start(self, node: str, program: str | None = None) -> None:
