@@ -53,7 +53,7 @@ class ShortRetention : public testing::Test {
       const Instant next = world_.WallTime() + 1s;
       for (std::size_t series = 0; series < kSeries; ++series) {
         const std::string key = fmt::format("{:03}:{:06}", series, tick_);
-        EXPECT_EQ(rig_.Do(0, {"SET", key, std::string(kPointBytes, 'v'), "PX", life_ms}), "OK");
+        EXPECT_EQ(rig_.Do(0, {"SET", key, std::string(point_bytes_, 'v'), "PX", life_ms}), "OK");
       }
       if (delete_every_ > 0 && tick_ % delete_every_ == 0)
         std::ignore = rig_.Do(0, {"DEL", fmt::format("{:03}:{:06}", tick_ % kSeries, tick_ - 20)});
@@ -63,9 +63,17 @@ class ShortRetention : public testing::Test {
     }
     return worst;
   }
+  void FollowTheAdviceDown() {
+    for (int interval = 0; interval < 5; ++interval) {
+      TakeTheAdvice();
+      EXPECT_LT(Write(1, 2), schedule::Allowance(kN)) << interval;
+    }
+    EXPECT_LT(Advice().Steady(), 1.25 * Advice().SteadyOnceCut());
+  }
 
   Rig rig_;
   sim::World& world_ = rig_.world();
+  std::size_t point_bytes_ = kPointBytes;
   int tick_ = 0;
   int delete_every_ = 0;  // In seconds: one recent point.
 };
@@ -172,11 +180,15 @@ INSTANTIATE_TEST_SUITE_P(Workloads, AnyRetention,
 TEST_F(ShortRetention, TheAdviceComesDownToTheLoadAsRewritesCutTheSlices) {
   Write(3, 2);
   EXPECT_GT(Advice().Steady(), 1.75 * Advice().SteadyOnceCut());
-  for (int interval = 0; interval < 5; ++interval) {
-    TakeTheAdvice();
-    EXPECT_LT(Write(1, 2), schedule::Allowance(kN)) << interval;
-  }
-  EXPECT_LT(Advice().Steady(), 1.25 * Advice().SteadyOnceCut());
+  FollowTheAdviceDown();
+}
+
+// A smaller database's slices are not cut ahead for workers that may slow down.
+TEST_F(ShortRetention, EvenFromFourTimesTheLoad) {
+  point_bytes_ = kPointBytes / 4;
+  Write(3, 2);
+  EXPECT_GT(Advice().Steady(), 4 * Advice().SteadyOnceCut());
+  FollowTheAdviceDown();
 }
 
 }  // namespace
