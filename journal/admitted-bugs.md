@@ -28,4 +28,4 @@ These were limits on the pages of bugs that were fixed, or leads. Each was read 
 | the immutable flag | It needs a privilege, and stops the host's own writes |
 | write to a file that has no name yet | A commit must survive a power loss, which takes a name |
 | a new file for each commit | A sync of the folder for each write |
-| names that no other folder has | A copy of the host's own folder still has them. And it needs a new format of the log |
+| names that no other folder has | A copy of the host's own folder still has them. And it needs a new format of the log. The first reason [was wrong](limits-with-no-fix.md#a-file-that-is-copied-into-a-running-hosts-folder) |

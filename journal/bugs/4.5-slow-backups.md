@@ -36,4 +36,4 @@ If it finishes all the same, it has got the rest from the nodes after the deadli
 Holding the tenant's writes back would break the promise that the source serves throughout, and would not stop keys from expiring. Workers and other hosts are nodes too.
 
 So either such a copy never finishes, as it did under the first fix, or something stays. Sealing makes that the least it can be: the nodes can't read it, even with all of their disks, and it goes when the copy ends or falls silent.
-The only party that can read it is one that a purge does not reach. `ShouldGetNothingFromTheHostsOnceItIsDueToBePurged` shows it, and is expected to fail.
+The only party that can read it is one that a purge does not reach. `GetsPurgedValuesThatTheHostsHoldOnlySealed` shows it. It is now [a stated limit](../limits-with-no-fix.md#a-backup-that-outlasts-a-deadline).

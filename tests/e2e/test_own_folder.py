@@ -87,7 +87,7 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 12.120: no call writes to a file only if it is unchanged",
+@pytest.mark.xfail(reason="bug 12.120: two folders give their segments the same names",
                    strict=True, raises=AssertionError)
 def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
         start_cluster, tmp_path):
