@@ -202,7 +202,7 @@ Task<Result<Database>> Admitter::Admit(Database draft) {
       [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
   map_.SetNodes(cluster_.directory().nodes());  // Some may have been drained meanwhile.
   NEAP_CO_LET(const control::HostList hosts,
-              control::PlaceNew(map_, cluster_.directory().settings().replicas,
+              control::PlaceNew(map_, cluster_.directory().settings().ReplicasOfNew(),
                                 cluster_.runtime().random()));
   draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);

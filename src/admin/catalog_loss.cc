@@ -42,7 +42,7 @@ bool EnoughAnswer(Cluster& cluster, const Survey& survey) {
     answers += host.report ? 1 : 0;
     any_unknown |= !host.report && !cluster.directory().Knows(host.node.name);
   }
-  return !any_unknown || answers >= survey.settings.replicas;
+  return !any_unknown || answers >= survey.settings.ReplicasOfNew();
 }
 
 }  // namespace

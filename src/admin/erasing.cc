@@ -171,10 +171,6 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
       co_return Target{*report.database_time + clock::kInstant, true};
     }
   }
-  if (record.wanted.size() == 1) {
-    const auto report = co_await cluster.Call(record.wanted.front(), host::DescribeHost{});
-    if (report) co_return Target{report->wall_time};
-  }
   // The primary's clock may be this far ahead of the others, and still be right.
   co_await io::Sleep(cluster.runtime(), clock::kTolerance + 1ms);
   NEAP_CO_LET(const Instant time, co_await CommonTime(cluster, Members(record)));

@@ -82,7 +82,7 @@ Task<Result<>> CheckRoomWithout(Cluster& cluster, std::vector<NodeName> leaving,
     }
   }
   // A cluster that is still being put together may lose a host that was added by mistake.
-  const std::size_t replicas = cluster.directory().settings().replicas;
+  const std::size_t replicas = cluster.directory().settings().ReplicasOfNew();
   if (left < replicas && left + fresh >= replicas) co_return too_few("a new database", replicas);
   co_return {};
 }

@@ -6,6 +6,7 @@
 #include "admin/clocks.h"
 #include "admin/creating.h"
 #include "admin/office_hours.h"
+#include "admin/replica_count.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/strays.h"
@@ -23,6 +24,7 @@ constexpr Duration kLongestInterval = std::chrono::days(3650);
 constexpr std::uint64_t kLargestSlice = 64 * kGiB;
 constexpr std::size_t kLongestPassword = 512;
 constexpr Duration kLongestTtl = std::chrono::years(100);
+constexpr std::uint32_t kMostReplicas = 7;
 constexpr std::size_t kChangesAtOnce = 32;
 
 bool Has(const std::vector<std::string>& families, const std::string& name) {
@@ -86,7 +88,8 @@ Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& chang
 }
 
 Task<Result<catalog::Database>> TryToRecord(Cluster& cluster, const catalog::Database& found,
-                                            const DatabaseChange& change, Instant now) {
+                                            const DatabaseChange& change, Instant now,
+                                            ReplicaCounter& counter) {
   bool source_dropped = false;
   if (const std::optional<DbId> id = AwaitedSource(found)) {
     const Result<catalog::Database> source = co_await cluster.catalog().Get(*id);
@@ -99,16 +102,18 @@ Task<Result<catalog::Database>> TryToRecord(Cluster& cluster, const catalog::Dat
       catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
     }
     if (change.unpin) record.pinned = false;
+    if (change.replicas) NEAP_TRY(counter.Set(record, *change.replicas));
     NEAP_TRY(ChangeFamilies(change, source_dropped, record));
     return Apply(change.settings, record.settings);
   });
 }
 
 Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database& found,
-                                       const DatabaseChange& change) {
+                                       const DatabaseChange& change, ReplicaCounter& counter) {
   NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
-  NEAP_CO_LET(catalog::Database changed,
-              co_await cluster.Persevere([&] { return TryToRecord(cluster, found, change, now); }));
+  NEAP_CO_LET(catalog::Database changed, co_await cluster.Persevere([&] {
+    return TryToRecord(cluster, found, change, now, counter);
+  }));
   // A password that has leaked must end even if the primary can't reach etcd. Any release learns
   // the record that comes with a poll.
   if (change.password)
@@ -116,6 +121,9 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database
   NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
   if (!change.add_families.empty())
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
+  if (change.replicas) {
+    NEAP_CO_LET(changed, co_await AwaitReplicas(cluster, changed.id, *change.replicas));
+  }
   NEAP_CO_TRY(co_await AwaitStored(cluster, changed));
   co_return changed;
 }
@@ -165,6 +173,12 @@ Result<> Apply(const SettingsChange& change, engine::Settings& settings) {
   return {};
 }
 
+Result<> CheckReplicas(std::optional<std::uint32_t> replicas) {
+  if (!replicas || (*replicas >= catalog::kLeastReplicas && *replicas <= kMostReplicas)) return {};
+  return Fail(ErrorKind::kInvalid, "a database must have from {} to {} replicas, not {}",
+              catalog::kLeastReplicas, kMostReplicas, *replicas);
+}
+
 Result<> CheckPassword(const std::optional<std::string>& chosen) {
   if (!chosen || (!chosen->empty() && chosen->size() <= kLongestPassword)) return {};
   return Fail(ErrorKind::kInvalid, "a password must have from 1 to {} bytes", kLongestPassword);
@@ -190,6 +204,7 @@ Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
 
 Result<> CheckChange(const DatabaseChange& change) {
   NEAP_TRY(CheckChange(change.settings));
+  NEAP_TRY(CheckReplicas(change.replicas));
   for (const std::string& name : change.add_families)
     NEAP_TRY(catalog::CheckName("column family", name));
   const bool ttl = change.default_ttl || change.max_ttl;
@@ -206,7 +221,9 @@ Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string nam
                                                DatabaseChange change) {
   NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_TRY(CheckChange(cluster, change));
-  co_return co_await Change(cluster, found, change);
+  ReplicaCounter counter(cluster);
+  if (change.replicas) co_await counter.ConsultHosts();
+  co_return co_await Change(cluster, found, change, counter);
 }
 
 Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
@@ -230,9 +247,12 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
     co_return Fail(ErrorKind::kNotFound, "no database has a column family named '{}'",
                    *change.family);
   }
+  ReplicaCounter counter(cluster);
+  if (change.replicas) co_await counter.ConsultHosts();
   NEAP_CO_TRY(
       co_await ForEach(records.size(), kChangesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-        const Result<catalog::Database> changed = co_await Change(cluster, records[i], change);
+        const Result<catalog::Database> changed =
+            co_await Change(cluster, records[i], change, counter);
         if (changed) {
           cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
         } else if (const auto now = co_await cluster.catalog().Get(records[i].id);

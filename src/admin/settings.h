@@ -28,6 +28,8 @@ struct SettingsChange {
 [[nodiscard]] Result<> CheckChange(const SettingsChange& change);
 [[nodiscard]] Result<> Apply(const SettingsChange& change, engine::Settings& settings);
 
+[[nodiscard]] Result<> CheckReplicas(std::optional<std::uint32_t> replicas);
+
 struct Password {
   std::string generated;  // Empty if it was chosen. This is the only time that it can be told.
   catalog::PasswordHash hash;
@@ -48,13 +50,14 @@ struct DatabaseChange {
   std::optional<std::string> family;
   std::optional<Duration> default_ttl;
   std::optional<Duration> max_ttl;
+  std::optional<std::uint32_t> replicas;
 };
 
 // These fail if the change could suit no database: of any cluster, and of this one.
 [[nodiscard]] Result<> CheckChange(const DatabaseChange& change);
 [[nodiscard]] Result<> CheckChange(Cluster& cluster, const DatabaseChange& change);
 
-// Returns once the primary has heard, and any new families serve.
+// Returns once the primary has heard, any new families serve, and any new replicas are in sync.
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change);
 

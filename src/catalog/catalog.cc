@@ -378,11 +378,10 @@ Task<Result<Starts>> Catalog::ListStarts() {
   co_return starts;
 }
 
-Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next,
-                                     std::vector<Item> writes) {
+Task<Result<>> Catalog::ReplaceStart(NodeName host, std::optional<Start> current, Start next) {
   Item guard{layout::kStarts + host, {}};
   if (current) guard.value = layout::ToValue(*current);
-  writes.push_back({guard.key, layout::ToValue(next)});
+  std::vector<Item> writes{{guard.key, layout::ToValue(next)}};
   NEAP_CO_LET(const auto swapped, co_await consensus_.Swap(std::move(guard), std::move(writes)));
   if (swapped.applied) co_return {};
   co_return Fail(ErrorKind::kUnavailable, "{} was started twice at once", host);

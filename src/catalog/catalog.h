@@ -110,9 +110,8 @@ class Catalog {
 
   Task<Result<std::optional<Start>>> LatestStart(NodeName host);
   Task<Result<Starts>> ListStarts();
-  // Fails unless this very call replaced `current`, and with that made the other `writes`.
-  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next,
-                              std::vector<io::Consensus::Item> writes = {});
+  // Fails unless this very call replaced `current`.
+  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next);
 
   // The ids that the cluster has, or had under earlier credentials.
   Task<Result<>> NoteId(ClusterId id);

@@ -10,12 +10,16 @@
 #include <vector>
 
 #include "catalog/folders.h"
-#include "catalog/tenures.h"
 
 namespace neap::catalog {
 
 // Stands for all the folders of one host that a list has no room for.
 inline constexpr FolderId kFurtherFolders{UINT64_MAX};
+
+struct Seat {
+  FolderId folder{};        // A copy has the same.
+  std::uint64_t place = 0;  // A copy has another. Zero is unknown. See os/presence.h.
+};
 
 // One number for a folder in one place, so a copy has another.
 [[nodiscard]] std::uint64_t HashOf(const Seat& seat);

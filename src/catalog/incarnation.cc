@@ -15,33 +15,19 @@ bool Incarnation::AppointedIn(const Config& config) const {
          config.appointed == Appointment{config.epoch, own_->series, own_->number};
 }
 
-Task<Result<>> Incarnation::Begin(std::optional<Start> previous, Tenure own, Tenures earlier) {
-  moved_ = moved_ || (previous && !previous->peer.empty() && previous->peer != own.start.peer);
+Task<Result<>> Incarnation::Begin(std::optional<Start> previous, Address peer) {
+  moved_ = moved_ || (previous && !previous->peer.empty() && previous->peer != peer);
   const Start before = previous.value_or(Start{.series = runtime_.random().Next()});
-  own.start.series = before.series;
-  own.start.number = before.number + 1;
-  tenures_ = std::move(earlier);
-  tenures_.push_back(own);
-  NEAP_CO_TRY(co_await Note(std::move(previous), own.start));
-  own_ = std::move(own.start);
+  Start own{before.series, before.number + 1, std::move(peer)};
+  NEAP_CO_TRY(co_await catalog_.ReplaceStart(host_, std::move(previous), own));
+  own_ = std::move(own);
   co_return {};
-}
-
-Task<Result<>> Incarnation::Note(std::optional<Start> previous, Start own) {
-  return catalog_.ReplaceStart(host_, std::move(previous), std::move(own),
-                               {ToItem(host_, tenures_)});
 }
 
 Task<Result<>> Incarnation::PutBack() {
   NEAP_CO_LET(const std::optional<Start> latest, co_await catalog_.LatestStart(host_));
   if (latest || !own_) co_return {};
-  co_return co_await Note(std::nullopt, *own_);
-}
-
-Task<Result<>> Incarnation::End() {
-  if (!own_) co_return {};
-  over_ = true;
-  co_return co_await catalog_.ReplaceStart(host_, own_, {own_->series, own_->number});
+  co_return co_await catalog_.ReplaceStart(host_, std::nullopt, *own_);
 }
 
 // A read that is under way may have begun before whatever the caller has just learned.

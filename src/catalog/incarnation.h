@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "catalog/catalog.h"
-#include "catalog/tenures.h"
 
 namespace neap::catalog {
 
@@ -21,18 +20,15 @@ class Incarnation {
   Incarnation(io::Runtime& runtime, Catalog& catalog, NodeName host)
       : runtime_(runtime), catalog_(catalog), host_(std::move(host)) {}
 
-  // Makes this start the latest, if `previous` still is. Call it until it succeeds. `own` is
-  // given its number, and is noted after `earlier`.
-  Task<Result<>> Begin(std::optional<Start> previous, Tenure own, Tenures earlier);
+  // Makes this start the latest, if `previous` still is. Call it until it succeeds.
+  Task<Result<>> Begin(std::optional<Start> previous, Address peer);
   // Notes it again, if the catalog has lost it.
   Task<Result<>> PutBack();
-  // Notes that this start has stopped serving, by taking its address out of the note.
-  Task<Result<>> End();
   // Absent until it has begun.
   [[nodiscard]] const std::optional<Start>& own() const { return own_; }
   // Whether the configuration shows that this was the latest start when its epoch began.
   [[nodiscard]] bool AppointedIn(const Config& config) const;
-  // It has said that it has stopped, or has found a later start.
+  // It has found a later start.
   [[nodiscard]] bool over() const { return over_; }
   // The start before was at another address, so nothing shows that it has stopped.
   [[nodiscard]] bool moved() const { return moved_; }
@@ -46,7 +42,6 @@ class Incarnation {
   Task<Error> Superseded() { return superseded_.Get(); }
 
  private:
-  Task<Result<>> Note(std::optional<Start> previous, Start own);
   Promise<bool> NextRead();
   Task<> ReadWhileWanted();
   Task<bool> Read();
@@ -55,7 +50,6 @@ class Incarnation {
   Catalog& catalog_;
   const NodeName host_;
   std::optional<Start> own_;
-  Tenures tenures_;
   bool moved_ = false;
   bool over_ = false;
   std::optional<Promise<bool>> next_read_;

@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "catalog/catalog.h"
+#include "catalog/folder_history.h"
 #include "catalog/layout.h"
 #include "catalog/records.h"
-#include "catalog/tenures.h"
 #include "catalog/wholeness.h"
 #include "io/patience.h"
 
@@ -29,6 +29,27 @@ std::optional<Node> ListedIn(const io::Consensus::Item& item) {
 }
 
 bool IsListed(const io::Consensus::Item& item) { return ListedIn(item).has_value(); }
+
+// Versions 0.3 to 0.5 noted each start a second time, at the end of a list of these.
+struct Tenure {
+  struct Process {
+    std::uint64_t kernel = 0;
+    std::uint64_t token = 0;
+  };
+
+  Start start;
+  Process process;
+  std::vector<Seat> seats;
+};
+
+Task<Result<bool>> HasTenure(io::Consensus& consensus, NodeName host, Start start) {
+  const std::string key = layout::kTenures + host;
+  NEAP_CO_LET(const auto value, co_await consensus.Get(key));
+  if (!value) co_return false;
+  NEAP_CO_LET(const auto tenures, layout::FromValue<std::vector<Tenure>>(key, *value));
+  co_return !tenures.empty() && tenures.back().start.series == start.series &&
+      tenures.back().start.number == start.number;
+}
 
 }  // namespace
 
@@ -106,8 +127,9 @@ Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus) {
 Task<Result<>> DismissVersion02(io::Runtime& runtime, io::Consensus& consensus, NodeName host) {
   Catalog catalog(runtime, consensus);
   NEAP_CO_LET(const std::optional<Start> last, co_await catalog.LatestStart(host));
-  NEAP_CO_LET(const Tenures tenures, co_await ReadTenures(consensus, host, last));
-  if (!last || !tenures.back().seats.empty()) co_return {};
+  if (!last) co_return {};
+  NEAP_CO_LET(const bool later_version, co_await HasTenure(consensus, host, *last));
+  if (later_version) co_return {};
   Start next = *last;
   ++next.number;
   NEAP_CO_TRY(co_await catalog.ReplaceStart(host, last, next));

@@ -1,6 +1,7 @@
 // catalog/records.h: what the catalog holds.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -16,6 +17,9 @@
 #include "schedule/office_hours.h"
 
 namespace neap::catalog {
+
+// Nothing is served with fewer: one replica can't tell that its disk has gone back.
+inline constexpr std::uint32_t kLeastReplicas = 2;
 
 // The start of its primary that was the latest when an epoch began. See incarnation.h.
 struct Appointment {
@@ -107,7 +111,7 @@ struct Database {
   std::optional<Origin> origin;
 
   // Where its replicas should be, the preferred primary first. The replicas move there themselves.
-  // With one name, a write needs one copy; otherwise two or more.
+  // Up to version 0.5 there could be only one. The controller then adds a second.
   std::vector<NodeName> wanted;
   Config config;
   // An operator's override: this host may lead the next epoch with whatever it has.
@@ -181,7 +185,7 @@ struct Node {
 struct Start {
   std::uint64_t series = 0;  // Random, and new whenever the catalog has no earlier start.
   std::uint64_t number = 0;
-  Address peer;  // Empty once it has stopped in order, if it had a database's only replica.
+  Address peer;  // Up to version 0.5, a host could empty it when it stopped in order.
 
   bool operator==(const Start&) const = default;
 };
@@ -201,6 +205,9 @@ struct ClusterSettings {
   Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
   std::uint64_t version = 0;             // From format 2 on, it rises with each change.
   std::optional<schedule::OfficeHours> office_hours;
+
+  // Up to version 0.5, `replicas` could be 1.
+  [[nodiscard]] std::uint32_t ReplicasOfNew() const { return std::max(replicas, kLeastReplicas); }
 
   bool operator==(const ClusterSettings&) const = default;
 };

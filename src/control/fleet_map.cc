@@ -46,10 +46,8 @@ void FleetMap::SetWanted(DbId id, HostList wanted) {
   Database& database = databases_[id];
   if (database.wanted == wanted) return;
   // Nobody watches for the restarts of a host that has left, so what it reported no longer counts.
-  if (std::ranges::any_of(database.wanted,
-                          [&](HostIndex host) { return std::ranges::count(wanted, host) == 0; })) {
-    database.purged_through = {};
-  }
+  // Nor has one that joins been seen.
+  if (!std::ranges::is_permutation(database.wanted, wanted)) database.purged_through = {};
   Discount(id, database);
   database.wanted = std::move(wanted);
   database.settled = false;

@@ -205,6 +205,27 @@ std::optional<HostList> PlaceWithout(const FleetMap& map, DbId id, HostIndex lea
   return Substitute(map, database.wanted, leaving, best->host);
 }
 
+std::optional<HostList> PlaceCopies(const FleetMap& map, DbId id, std::size_t copies) {
+  const FleetMap::Database& database = map.databases().at(id);
+  HostList hosts = database.wanted;
+  while (hosts.size() < copies) {
+    const auto best = Search(map, hosts, id).Best(static_cast<std::uint64_t>(id));
+    if (!best || best->drawbacks.down) return std::nullopt;
+    hosts.push_back(best->host);
+  }
+  // First to go is one that is no copy at present, and last the preferred primary.
+  const auto dispensability = [&](HostIndex index) {
+    const Host& host = map.hosts()[index];
+    const bool preferred = index == hosts.front();
+    const bool no_copy = !host.up || std::ranges::count(database.in_sync, index) == 0;
+    const Search search(map, Without(hosts, index), id);
+    return std::tuple(!preferred || !database.pinned, no_copy, !host.open, !preferred,
+                      search.DrawbacksOf(index), search.LoadOf(index));
+  };
+  while (hosts.size() > copies) hosts.erase(std::ranges::max_element(hosts, {}, dispensability));
+  return hosts;
+}
+
 HostList PlaceLedBy(const FleetMap& map, DbId id, HostIndex primary) {
   HostList hosts = map.databases().at(id).wanted;
   if (std::ranges::find(hosts, primary) == hosts.end()) {

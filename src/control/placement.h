@@ -29,6 +29,9 @@ inline constexpr std::size_t kMostPeers = 24;
 // With another host instead of `leaving`. Absent if there is none that is up.
 [[nodiscard]] std::optional<HostList> PlaceWithout(const FleetMap& map, DbId id, HostIndex leaving);
 
+// With hosts added or taken away, to make that many. Absent if too few others are up.
+[[nodiscard]] std::optional<HostList> PlaceCopies(const FleetMap& map, DbId id, std::size_t copies);
+
 // With `primary` first. If it is not a member, it takes the place of the one most like it.
 [[nodiscard]] HostList PlaceLedBy(const FleetMap& map, DbId id, HostIndex primary);
 

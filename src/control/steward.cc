@@ -74,6 +74,7 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
         !map_.databases().contains(id))
       rebuilt_by_ = runtime_.Now() + kRebuildPause;
     map_.Set(*record);
+    if (record->wanted.size() == 1) singles_.insert(id);
     if (!record->dropped) {
       ids_[record->name] = id;
     } else if (const auto named = ids_.find(record->name);
@@ -259,12 +260,26 @@ Task<> Steward::Work() {
 }
 
 Task<bool> Steward::Repair() {
-  bool busy = false;
+  bool busy = co_await AddSecondReplicas();
   for (HostIndex host = 0; host < map_.hosts().size(); ++host) {
     const FleetMap::Host& known = map_.hosts()[host];
     if (!known.open || AwayFor(host) || !known.misfits.empty()) busy |= co_await Evacuate(host);
   }
   co_return busy;
+}
+
+Task<bool> Steward::AddSecondReplicas() {
+  std::size_t deferred = 0;
+  for (const DbId id : std::vector(singles_.begin(), singles_.end())) {
+    const auto database = map_.databases().find(id);
+    if (database == map_.databases().end() || database->second.wanted.size() > 1) {
+      singles_.erase(id);
+    } else if (auto wanted = PlaceCopies(map_, id, catalog::kLeastReplicas)) {
+      if (!co_await Start(id, std::move(*wanted), kSlotsToUnblock) && ++deferred == kMostDeferred)
+        break;
+    }
+  }
+  co_return deferred > 0;
 }
 
 Task<bool> Steward::Evacuate(HostIndex host) {
@@ -333,8 +348,7 @@ Steward::Need Steward::NeedOf(DbId id, HostIndex host) const {
   if (sources < enough && !(sources == 1 && database.has_survivor)) return Need::kNone;
 
   const Duration away = AwayFor(host).value_or(Duration::min());
-  const bool blocked =
-      CountUp(map_, database.wanted) < std::min<std::size_t>(2, database.wanted.size());
+  const bool blocked = CountUp(map_, database.wanted) < catalog::kLeastReplicas;
   if (blocked && away >= kUnblockAfter) return Need::kUnblock;
   const bool lost = away >= directory_.settings().replace_after ||
                     (away >= kUnblockAfter && HoldsUpADrain(database));

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
@@ -71,6 +72,7 @@ class Steward {
   Task<> Work();
   // Each of these returns whether it has more to do at once.
   Task<bool> Repair();
+  Task<bool> AddSecondReplicas();
   Task<bool> Evacuate(HostIndex host);
   Task<bool> Balance();
 
@@ -90,6 +92,7 @@ class Steward {
   Registrar registrar_{runtime_, catalog_, directory_, map_};
   bool listed_ = false;
   std::map<std::string, DbId> ids_;
+  std::set<DbId> singles_;  // Wanted on one host, as version 0.5 allowed. They do not serve.
   std::map<NodeName, Uptime> away_since_;
   std::map<NodeName, Spell> spells_;
   std::map<DbId, Move> moves_;

@@ -63,7 +63,7 @@ Task<bool> Absence::NoHostHasAnything() {
   }
   // A host that has come to a lost catalog with an empty folder knows only those that started
   // since.
-  none_has_anything_ = hosts.size() >= context_.directory.settings().replicas;
+  none_has_anything_ = hosts.size() >= context_.directory.settings().ReplicasOfNew();
   if (none_has_anything_) {
     const Result<> none = co_await ForEach(
         hosts.size(), kHostsAtOnce, [&](std::size_t i) { return CheckHasNothing(hosts[i]); });

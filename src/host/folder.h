@@ -51,8 +51,6 @@ class Folder {
   [[nodiscard]] std::optional<FolderId> id() const {
     return stored_ ? stored_->folder : std::nullopt;
   }
-  // The same, though it may have yet to be stored.
-  [[nodiscard]] std::optional<FolderId> chosen_id() const { return id_; }
   // Notified when stored() changes.
   [[nodiscard]] Signal& written() { return written_; }
   // Why the label could not be written, until it has been.

@@ -105,8 +105,8 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
              return HasBetterCopy(leaver, std::move(host), std::move(stake));
            },
            // Where the kernel does not name its boot, each start counts as another.
-           options_.process.kernel != 0 ? options_.process.kernel
-                                        : Checksum(Encode(runtime.Now()) + options_.self.name),
+           options_.boot != 0 ? options_.boot
+                              : Checksum(Encode(runtime.Now()) + options_.self.name),
 
            options_.reads_by_lease},
           volumes_.storages(),
@@ -147,40 +147,16 @@ Task<> Host::Started() { co_await WhenEither(listening_.Get(), volumes_.held_up(
 Task<Result<>> Host::Enlist() {
   co_await volumes_.Accepted();
   NEAP_CO_TRY(co_await catalog::AwaitNotOld(runtime_, catalog_.consensus()));
-  const catalog::Successor self{{{.peer = options_.self.peer}, options_.process, volumes_.seats()},
-                                options_.runs,
-                                options_.stopped_at};
-  const auto falls_short_of = [this](const LogEnd& end) {
-    const replication::Replica* const replica = replicas_.Find(end.db);
-    return replica != nullptr && !replica->context().failure &&
-           replica->store().history().last() < end.committed;
-  };
-  const Enlistment::Holdings holdings{volumes_.labelled_seats(), [this] { return StoredRecords(); },
-                                      [this](DbId id) { return CouldLead(id); }, falls_short_of};
-  NEAP_CO_TRY(co_await enlistment_.Begin(self, holdings));
+  NEAP_CO_TRY(co_await enlistment_.Begin());
   co_await roll_call_.Call(listening_);
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
-  scope_.Spawn(KeepLogEndsNoted(replicas_));
   co_await listening_.Get();
   co_await directory_.WaitReady();
   co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
   co_return Failure(co_await enlistment_.Keep());
-}
-
-Task<std::vector<catalog::Database>> Host::StoredRecords() {
-  co_await listening_.Get();
-  std::vector<catalog::Database> records;
-  for (const auto& [id, replica] : replicas_.all()) records.push_back(replica->record());
-  co_return records;
-}
-
-bool Host::CouldLead(DbId id) const {
-  const replication::Replica* const replica = replicas_.Find(id);
-  return replica == nullptr ? !replicas_.all_opened()
-                            : replica->store().standing() != replication::Standing::kUnsound;
 }
 
 Task<Result<>> Host::Serve() {
@@ -389,17 +365,6 @@ Task<> Host::HandOver() {
   co_await tenants_.Drain();
   co_await router_.Drain();
   co_await NoteOrderlyStop();
-  // It may be about to be moved, and its next start must not wait for this one.
-  const auto alone = [this](const auto& entry) {
-    return MayLeadAlone(entry.second->record(), options_.self.name);
-  };
-  if (std::ranges::any_of(replicas_.all(), alone)) {
-    LogEnds noted;
-    std::ignore =
-        co_await io::WithTimeout(runtime_, replication::kSilence, NoteLogEnds(replicas_, noted));
-    std::ignore =
-        co_await io::WithTimeout(runtime_, replication::kSilence, enlistment_.incarnation().End());
-  }
 }
 
 ClusterReport Host::RecallCluster() const {

@@ -35,16 +35,12 @@ struct Options {
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
   bool restless = false;  // See redis::Server::Options.
-  // Answers reads while a lease holds, without asking the backups, or the catalog for an only
-  // replica. That saves each read a round trip. It is off since a machine whose clocks stood still
-  // in a pause then serves old values. Turn it on where hosts are far apart and that can't happen.
-  // See journal/confirmed-reads.md.
+  // Answers reads while a lease holds, without asking the backups. That saves each read a round
+  // trip. It is off since a machine whose clocks stood still in a pause then serves old values.
+  // Turn it on where hosts are far apart and that can't happen. See journal/confirmed-reads.md.
   bool reads_by_lease = false;
   std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
-  // These tell whether an earlier start has ended: see catalog::Successor.
-  std::string stopped_at;
-  catalog::Process process;
-  std::function<bool(std::uint64_t token)> runs;
+  std::uint64_t boot = 0;          // Of its machine, or zero if that is unknown. See clock::Mark.
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -81,8 +77,6 @@ class Host {
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
-  Task<std::vector<catalog::Database>> StoredRecords();
-  [[nodiscard]] bool CouldLead(DbId id) const;
   Task<> FollowDirectory();
   Task<Error> StopForMendedFolder();
   Task<> Scrub();

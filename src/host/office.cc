@@ -46,15 +46,11 @@ void DescribeClock(const Replica& replica, ReplicaReport& report) {
     report.unchecked = !unstepped;
     if (unstepped > own.time + clock::kLeastStep) report.unstepped_time = unstepped;
   } else if (time == nullptr && !record.vouched) {
-    report.unchecked = replication::SourceOf(replica.record(), replica.context().directory) !=
-                       clock::Source::kSeveralMachines;
+    report.unchecked =
+        replication::SourceOf(replica.context().directory) != clock::Source::kSeveralMachines;
   }
   const replication::Context& context = replica.context();
-  for (const clock::Leap& leap : context.links.NoteLeaps().steps) {
-    if (context.links.one_machine() || (leap.until && replica.record().wanted.size() == 1)) {
-      report.leaps.push_back(leap);
-    }
-  }
+  if (context.links.one_machine()) report.leaps = context.links.NoteLeaps().steps;
 }
 
 ReplicaReport Describe(const Replica& replica, bool with_record) {

@@ -55,15 +55,6 @@ std::vector<replication::Storage> Volumes::storages() {
   return storages;
 }
 
-std::vector<catalog::Seat> Volumes::seats() const {
-  std::vector<catalog::Seat> seats;
-  seats.reserve(volumes_.size());
-  for (const Volume& volume : volumes_) {
-    seats.push_back({volume.folder.chosen_id().value_or(catalog::kUnnamedFolder), volume.place});
-  }
-  return seats;
-}
-
 std::vector<catalog::Seat> Volumes::labelled_seats() const {
   std::vector<catalog::Seat> seats;
   for (const Volume& volume : volumes_) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/folder_history.h"
 #include "engine/shared.h"
 #include "host/folder.h"
 #include "replication/replicas.h"
@@ -68,7 +69,6 @@ class Volumes {
   void Settle();
 
   // Once they are accepted: where they lie, and where their labels say that they lay.
-  [[nodiscard]] std::vector<catalog::Seat> seats() const;
   [[nodiscard]] std::vector<catalog::Seat> labelled_seats() const;
   // Those that the labels list, that were not found at the start, and that nobody has given up.
   [[nodiscard]] const std::vector<FolderId>& missing() const { return missing_; }

@@ -1,39 +1,19 @@
 #include "os/presence.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
-#include <sys/un.h>
 
 #include "base/checksum.h"
 #include "os/files.h"
 
 namespace neap::os {
-namespace {
 
-// Nothing listens on it. An abstract name is in no file system, and is free once its socket closes.
-Descriptor Hold(std::uint64_t token) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "neap-{:016x}", token);
-  Descriptor held(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (!held || bind(held.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0) {
-    return {};
-  }
-  return held;
-}
-
-}  // namespace
-
-Presence::Presence(std::uint64_t token) : token_(token), socket_(Hold(token)) {
+std::uint64_t BootId() {
   const Result<std::string> boot = ReadFile("/proc/sys/kernel/random/boot_id");
   struct stat network{};
-  if (socket_ && boot && stat("/proc/self/ns/net", &network) == 0) {
-    kernel_ = Checksum(*boot, network.st_ino);
-  }
+  return boot && stat("/proc/self/ns/net", &network) == 0 ? Checksum(*boot, network.st_ino) : 0;
 }
-
-bool Presence::MayLive(std::uint64_t token) { return !Hold(token); }
 
 std::uint64_t PlaceOf(const std::filesystem::path& folder) {
   struct statx status{};

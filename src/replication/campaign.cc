@@ -335,10 +335,8 @@ void Replica::Lead() {
     ++context_.counters.elections;
     spdlog::debug("{}: leading epoch {}", record().name, config.epoch);
   }
-  // This host's last start may still be serving, on leases that the poll has only just cut off. Or
-  // on the catalog's, if this is a clone of its machine, which has its settings too.
-  const bool alone_by_lease = context_.reads_by_lease && config.in_sync.size() == 1;
-  if ((context_.incarnation.moved() || alone_by_lease) && store_.standing() != Standing::kCurrent) {
+  // This host's last start may still be serving, on leases that the poll has only just cut off.
+  if (context_.incarnation.moved() && store_.standing() != Standing::kCurrent) {
     granted_until_ = context_.runtime.Now() + kGrant;
   }
   store_.TruncateAfter(store_.furnished());

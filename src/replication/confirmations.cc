@@ -30,21 +30,16 @@ void Confirmations::Ask(Beat mark) {
 }
 
 Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premise) const {
-  if (premise.until == Instant::max() || followers_.by_own_clock()) return {};
+  if (premise.until == Instant::max()) return {};
   const clock::Moment now = ReadClocks(context_.runtime);
   const Witnesses others = followers_.OtherClocks(now.uptime);
   // Its own clock is enough only while the replicas that confirmed it are all on its machine.
-  if (others.links().empty() &&
-      (!Answered(mark) || !followers_.Present() || followers_.AwaitsAClock())) {
+  if (others.links().empty() && (!Answered(mark) || !followers_.Present())) {
     return {.lacking = 1, .link_awaited = true};
   }
   const Arbiter& arbiter = context_.commons.arbiter;
-  if (others.links().empty() && followers_.Alone() && arbiter.AwaitsWorker(premise.came.uptime)) {
-    return {.lacking = 1, .worker_awaited = true};
-  }
   Votes votes{.lacking = others.links().empty() ? 1 : 2};
-  Instant came = premise.came.wall;
-  if (others.links().empty()) came += followers_.LastLead();
+  const Instant came = premise.came.wall;
   if (arbiter.CorrectOwn({came, came}).latest <= premise.until) --votes.lacking;
   for (Link* const link : others.links()) {
     clock::Sample sample = link->sample();
@@ -66,10 +61,6 @@ Task<bool> Confirmations::AskClocks(Beat mark, clock::Premise premise) {
   while (true) {
     const Votes votes = Poll(mark, premise);
     if (votes.lacking <= 0) co_return true;
-    if (votes.worker_awaited) {
-      co_await context_.commons.arbiter.AskWorker();
-      continue;
-    }
     for (Link* const link : votes.undecided) link->Want(mark);
     if (!votes.link_awaited && votes.lacking > std::ssize(votes.undecided)) co_return false;
     ListenToClocks();
@@ -94,9 +85,6 @@ void Confirmations::ListenToClocks() {
 void Confirmations::Ask(Beat mark, Instant right_until, std::function<void(bool)> told) {
   const clock::Premise premise{ReadClocks(context_.runtime), right_until};
   Ask(mark);
-  if (followers_.Alone()) {
-    for (Link* const link : Poll(mark, premise).undecided) link->Want(mark);
-  }
   if (Answered(mark)) return told(Confirmed(mark, premise));
   askers_.push_back({mark, premise, premise.came.uptime + kConfirmPatience, std::move(told)});
   if (!impatience_.pending()) impatience_.Set(kConfirmPatience, [this] { TellOverdue(); });
@@ -108,17 +96,15 @@ void Confirmations::Review() {
   unlink();
   if (!awaited() || !followers_.Present()) return;
   Beat answered = wanted_;
-  Confirmer* slowest = nullptr;
-  const auto need = [&](Confirmer& confirmer) {
-    confirmer.Want(wanted_);
-    if (confirmer.answered_beat() >= answered) return;
-    answered = confirmer.answered_beat();
-    slowest = &confirmer;
-  };
+  Link* slowest = nullptr;
   for (const Follower& follower : followers_) {
-    if (follower.required) need(*follower.shared_link());
+    if (!follower.required) continue;
+    Link& link = *follower.shared_link();
+    link.Want(wanted_);
+    if (link.answered_beat() >= answered) continue;
+    answered = link.answered_beat();
+    slowest = &link;
   }
-  if (followers_.Alone()) need(context_.commons.catalog_confirmer);
   NEAP_CHECK(answered <= context_.commons.last_beat);
   if (slowest != nullptr) slowest->Listen(*this);
   if (Answered(answered)) return;

@@ -2,8 +2,8 @@
 //
 // A reply waits until every in-sync backup has answered a heartbeat that was sent after its request
 // came. A backup that answers while it is attached has joined no later epoch, and no later primary
-// can have committed without one of them. An only replica asks the catalog instead. One heartbeat
-// on each link serves all the requests that wait, of all databases.
+// can have committed without one of them. One heartbeat on each link serves all the requests that
+// wait, of all databases.
 //
 // A reply that rests on the time also needs two clocks to bear that out: see clock/premise.h.
 #pragma once
@@ -61,7 +61,6 @@ class Confirmations final : Confirmer::Listener {
     std::ptrdiff_t lacking = 0;
     boost::container::small_vector<Link*, 4> undecided;
     bool link_awaited = false;  // No other clock can be heard yet.
-    bool worker_awaited = false;
   };
 
   struct ClockListener final : Confirmer::Listener {

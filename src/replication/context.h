@@ -14,7 +14,6 @@
 #include "files/file_store.h"
 #include "log/log.h"
 #include "replication/arbiter.h"
-#include "replication/catalog_confirmer.h"
 #include "replication/counters.h"
 #include "replication/crowd.h"
 #include "replication/links.h"
@@ -67,8 +66,6 @@ struct Commons {
   Counters counters;
   Beat last_beat = 0;
   Links links;
-  CatalogConfirmer catalog_confirmer{services.runtime, last_beat, services.incarnation,
-                                     services.directory};
   rpc::Dialer dialer;
   // For what a purge waits on. It takes the peer's own link if it must, and so proves nothing about
   // the network.

@@ -71,7 +71,7 @@ bool HasEverything(const catalog::Config& config, const Votes& votes, const Node
   if (own->second.standing == Standing::kUnsound) return false;
 
   const std::vector<NodeName> witnesses = Witnesses(config, votes);
-  // A database that has one copy by choice has nothing but that disk to go by.
+  // A last copy has nothing but that disk to go by.
   if (witnesses.size() < std::min<std::size_t>(2, config.in_sync.size())) return false;
   return std::ranges::all_of(witnesses, [&](const NodeName& witness) {
     return votes.at(witness).last <= own->second.last;

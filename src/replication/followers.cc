@@ -6,8 +6,6 @@
 
 namespace neap::replication {
 
-std::size_t Quorum(const catalog::Database& record) { return record.wanted.size() == 1 ? 1 : 2; }
-
 Followers::Followers(Context& context, const Store& store, Follower::Leader& leader)
     : context_(context), store_(store), leader_(leader) {
   Adopt(store.record());
@@ -40,18 +38,17 @@ void Followers::Adopt(const catalog::Database& record) {
     if (!IsMember(record, holder.host)) leavers_.push_back(context_.links.To(holder.host));
   }
   in_sync_ = record.config.in_sync;
-  quorum_ = Quorum(record);
 }
 
 bool Followers::Present() const {
-  return in_sync_.size() >= quorum_ &&
+  return in_sync_.size() >= catalog::kLeastReplicas &&
          std::ranges::all_of(followers_, [](const Follower& follower) {
            return !follower.required || follower.channel() != nullptr;
          });
 }
 
 LogIndex Followers::Held() const {
-  if (in_sync_.size() < quorum_) return 0;
+  if (in_sync_.size() < catalog::kLeastReplicas) return 0;
   LogIndex held = std::numeric_limits<LogIndex>::max();
   for (const Follower& follower : followers_) {
     if (follower.required) held = std::min(held, follower.held());
@@ -59,27 +56,16 @@ LogIndex Followers::Held() const {
   return held;
 }
 
-bool Followers::Alone() const {
-  return quorum_ == 1 && std::ranges::none_of(followers_, &Follower::required);
-}
-
 bool Followers::Leased(Uptime at) const {
-  if (Alone() && at >= context_.commons.catalog_confirmer.lease_until()) return false;
   return Present() && std::ranges::all_of(followers_, [at](const Follower& follower) {
            return !follower.required || at < follower.link().lease_until();
          });
 }
 
 void Followers::Renew(Uptime now) const {
-  if (Alone()) context_.commons.catalog_confirmer.Renew(now);
   for (const Follower& follower : followers_) {
     if (follower.required) follower.shared_link()->Renew(now);
   }
-}
-
-bool Followers::by_own_clock() const {
-  const Neighbours& neighbours = context_.commons.neighbours;
-  return quorum_ == 1 && neighbours.links().empty() && !neighbours.workers_only();
 }
 
 Witnesses Followers::OtherClocks(Uptime now) const {
@@ -92,35 +78,15 @@ Witnesses Followers::OtherClocks(Uptime now) const {
   return witnesses;
 }
 
-Duration Followers::LastLead() const {
-  if (quorum_ > 1) return {};
-  const Arbiter& arbiter = context_.commons.arbiter;
-  return std::max(context_.commons.neighbours.LastLead(arbiter), arbiter.WorkersLead());
-}
-
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
   const Arbiter& arbiter = context_.commons.arbiter;
   const Uptime now = context_.runtime.Now();
   const Instant wall = context_.runtime.WallTime();
-  const auto only_clock = [&](const clock::Reading& time) {
-    estimate = {time.earliest, now};
-    return time;
-  };
-  if (by_own_clock()) return only_clock({wall, wall});
   const clock::Reading reading = arbiter.CorrectOwn(own.Read(now, wall));
   const auto heard = [](const Follower& follower) { return follower.link().channel() != nullptr; };
-  if (quorum_ > 1 && std::ranges::none_of(followers_, heard))
-    return estimate.Hear(now, reading, {});
+  if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {});
   const Witnesses witnesses = OtherClocks(now);
   if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
-  if (quorum_ == 1) {
-    // What has expired stays so, and the other machine may only be restarting. Or workers and
-    // etcd may be about to outvote a step.
-    const bool just_stepped = reading.latest - reading.earliest > clock::kLeastStep;
-    if ((AwaitsAClock() || just_stepped) && arbiter.OwnMayBeFast())
-      return estimate.Hear(now, reading, {});
-    return only_clock(arbiter.CorrectOwn({wall, wall + LastLead()}));
-  }
   // Left on one machine, it has that one's clock, and what that would read without its error.
   const Duration error = arbiter.own() != nullptr ? Duration::zero() : own.error();
   const clock::Reading other{reading.earliest - error, reading.latest - error};

@@ -10,12 +10,10 @@
 
 namespace neap::replication {
 
-// How many copies a write needs.
-[[nodiscard]] std::size_t Quorum(const catalog::Database& record);
-
-// Whether one replica is in sync where a write needs two, which only accepting loss brings about.
+// Whether one replica is in sync, where a write needs two. Accepting loss brings that about, and
+// version 0.5 may have left it so.
 [[nodiscard]] inline bool LastCopy(const catalog::Database& record) {
-  return record.config.in_sync.size() == 1 && Quorum(record) > 1;
+  return record.config.in_sync.size() == 1;
 }
 
 class Followers {
@@ -38,21 +36,12 @@ class Followers {
   [[nodiscard]] bool Present() const;
   // The last entry that enough copies hold, if the primary holds it.
   [[nodiscard]] LogIndex Held() const;
-  // It needs no backup, so only the catalog can tell that another start of its host has taken over.
-  [[nodiscard]] bool Alone() const;
   // No other replica can have begun to serve by that time, unless a clock has stood still.
   [[nodiscard]] bool Leased(Uptime at) const;
   // Call it for each read by lease. See Link::Renew.
   void Renew(Uptime now) const;
-  // Whether the database goes by this host's clock alone, and if not, by which others.
-  [[nodiscard]] bool by_own_clock() const;
+  // The clocks that the database goes by, beside this host's.
   [[nodiscard]] Witnesses OtherClocks(Uptime now) const;
-  // Whether it has one replica, and a link to another machine may be about to come up.
-  [[nodiscard]] bool AwaitsAClock() const {
-    return quorum_ == 1 && context_.commons.neighbours.Awaited(context_.commons.arbiter);
-  }
-  // For when it hears no other clock. Zero unless it has one replica: see Neighbours::LastLead.
-  [[nodiscard]] Duration LastLead() const;
   // The true time lies between these, if at most one clock is wrong, and this host's have not stood
   // still since it heard the others.
   [[nodiscard]] clock::Reading Hear(clock::Estimate& estimate, clock::OwnClock& own) const;
@@ -74,7 +63,6 @@ class Followers {
   // learn that it may.
   std::vector<std::shared_ptr<Link>> leavers_;
   std::vector<NodeName> in_sync_;
-  std::size_t quorum_ = 0;
   Signal changed_;
 };
 

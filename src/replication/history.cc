@@ -100,10 +100,6 @@ void History::TruncateAfter(LogIndex index) {
 Entries::Dropped History::Commit(LogIndex index, const Applied& applied) {
   while (committed_ < index) {
     const Entry& entry = at(++committed_);
-    if (entry.has_writes()) {
-      last_write_ = {entry.epoch, committed_};
-      last_write_time_ = entry.time;
-    }
     if (!entry.is_edit) continue;
     const engine::Edit edit = EditOf(entry);
     const std::vector<FileId> dropped = engine::Apply(manifest_, edit);

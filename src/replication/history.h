@@ -57,9 +57,6 @@ class History {
   [[nodiscard]] LogIndex committed() const { return committed_; }
   [[nodiscard]] Position last() const;
   [[nodiscard]] Instant time() const;
-  // Of the last entry with a tenant's writes that Commit has passed. It is not stored.
-  [[nodiscard]] Position last_write() const { return last_write_; }
-  [[nodiscard]] Instant last_write_time() const { return last_write_time_; }
   [[nodiscard]] std::size_t memory_bytes() const { return entries_.memory_bytes(); }
   // `index` is in (base, last].
   [[nodiscard]] const Entry& at(LogIndex index) const;
@@ -91,8 +88,6 @@ class History {
   Position base_;
   Instant base_time_{};
   LogIndex committed_ = 0;
-  Position last_write_;
-  Instant last_write_time_{};
   Entries entries_;
 };
 

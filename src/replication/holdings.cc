@@ -230,7 +230,7 @@ bool Holdings::Awaited() const {
   const catalog::Config& config = record_.config;
   const bool in_sync = std::ranges::count(config.in_sync, context_.self) > 0;
   // A clone has no in-sync set until it has two copies, and no tenants either.
-  const bool blocked = !config.in_sync.empty() && config.in_sync.size() < Quorum(record_);
+  const bool blocked = LastCopy(record_);
   return config.primary == context_.self || (in_sync && !complete()) || blocked;
 }
 

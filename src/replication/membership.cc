@@ -148,7 +148,7 @@ bool Membership::Blocked() const {
     return InSync(follower.name()) && !follower.failing();
   });
   return static_cast<std::size_t>(staying) + (InSync(context_.self) ? 1 : 0) <
-         Quorum(store_.record());
+         catalog::kLeastReplicas;
 }
 
 // Whether writes are waiting for a change. An idle database first lets those in use go ahead.
@@ -203,14 +203,14 @@ std::vector<NodeName> Membership::NextInSync() const {
   // A new database waits for all of its replicas, to be set up in one change.
   if (record.config.in_sync.empty() && undecided) return {};
   // A primary that hears nobody is the one cut off, and evicting would only cost a witness.
-  if (heard < Quorum(record)) return record.config.in_sync;
+  if (heard < catalog::kLeastReplicas) return record.config.in_sync;
 
   const bool all_wanted = std::ranges::all_of(
       record.wanted, [&](const NodeName& host) { return std::ranges::count(next, host) > 0; });
   for (const Follower& follower : followers_) {
     const bool spare =
         BetterGone(follower, context_.runtime.Now()) || (all_wanted && !Wanted(follower.name()));
-    if (spare && next.size() > Quorum(record)) std::erase(next, follower.name());
+    if (spare && next.size() > catalog::kLeastReplicas) std::erase(next, follower.name());
   }
   return next;
 }

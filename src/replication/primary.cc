@@ -55,8 +55,6 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 }
 
 Task<> Primary::Start(const Uptime& lease_over) {
-  if (Quorum(store_.record()) == 1)
-    co_await context_.commons.neighbours.Await(context_.commons.arbiter);
   co_await Committed(first_index_);
   const bool had_parts = co_await Replay(context_, store_, engine_);
   while (context_.runtime.Now() < lease_over) {
@@ -89,8 +87,6 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     while (paused_ || !serving() || clock_.Unsettled()) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
-      } else if (LacksCatalog()) {
-        co_await io::Sleep(context_.runtime, kTick / 2);
       } else {
         co_await readiness_.Wait();
       }
@@ -149,10 +145,6 @@ Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)>
 Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
   while (!started_) co_await readiness_.Wait();
   co_await Committed(Log(false, {}));  // A deposed primary gets no further.
-  if (const std::optional<Beat> mark = confirmations_.Mark(); mark && followers_.Alone()) {
-    confirmations_.Ask(*mark);
-    while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
-  }
   co_return co_await work(engine_);
 }
 
@@ -227,13 +219,7 @@ Task<Result<>> Primary::Commit(engine::Edit edit) {
 
 void Primary::OnRecord() {
   membership_.Wake();
-  if (!started_) return;
-  engine_.OnSettings();
-  // No other clock has checked the time that a purge goes by, so a restart must not go back on it.
-  const Instant purge = store_.record().settings.purge_before;
-  if (store_.record().wanted.size() == 1 && !paused_ && logged_time() < purge && purge <= Now()) {
-    Log(false, {});
-  }
+  if (started_) engine_.OnSettings();
 }
 
 void Primary::OnAck(const rpc::Channel& channel, const Ack& ack) {
@@ -378,12 +364,10 @@ std::uint64_t Primary::CeilingBytes() const {
 }
 
 std::string Primary::Obstacle() const {
-  if (followers_.Alone() && (LacksCatalog() || confirmations_.awaited())) {
-    return fmt::format("its only replica, on {}, is waiting for the catalog", context_.self);
-  }
-  if (followers_.Alone() && followers_.AwaitsAClock()) {
-    return fmt::format("its only replica, on {}, is waiting for another machine's clock",
-                       context_.self);
+  if (followers_.begin() == followers_.end()) {
+    return fmt::format(
+        "its only replica is on {}, and it needs a second host, with room for a copy",
+        context_.self);
   }
   std::vector<NodeName> awaited;
   for (const Follower& follower : followers_) {

@@ -45,7 +45,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
   // Null until it first serves.
   [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
-  [[nodiscard]] bool serving() const { return started_ && followers_.Present() && !LacksCatalog(); }
+  [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
   // Whether it could answer a read by lease now.
   [[nodiscard]] bool leased() const {
     return started_ && followers_.Leased(context_.runtime.Now());
@@ -104,10 +104,6 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
     return context_.condition.disk_low && engine_.failing();
   }
 
-  [[nodiscard]] bool LacksCatalog() const {
-    return context_.commons.catalog_confirmer.failing() && followers_.Alone() &&
-           confirmations_.Mark();
-  }
   Task<> Start(const Uptime& lease_over);
   Task<Result<>> Perform(Requests::Request& request, engine::Intent intent,
                          engine::Engine::Body body);

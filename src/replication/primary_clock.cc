@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookEveryWhileHeld = 100ms;
-constexpr Duration kIdleRead = 2s;
 constexpr Duration kRetry = 1s;
 // By then every peer has been asked for its clock again.
 constexpr Duration kPeersHeard = (kTicksPerPing + 2) * kTick;
@@ -42,8 +41,7 @@ clock::Mark OwnMark(const Services& services) {
   return mark;
 }
 
-clock::Source SourceOf(const catalog::Database& record, const catalog::Directory& directory) {
-  if (Quorum(record) == 1) return clock::Source::kOneHost;
+clock::Source SourceOf(const catalog::Directory& directory) {
   return catalog::OnOneMachine(directory.nodes()) ? clock::Source::kOneMachine
                                                   : clock::Source::kSeveralMachines;
 }
@@ -69,7 +67,7 @@ void PrimaryClock::Start(engine::Engine& engine) {
   // An offset that an earlier primary here failed to log has lost the hold that went with it.
   const bool lost = store_.setback().offset != logged_setback_.offset;
   time_.emplace(logged_record_, lost ? logged_setback_ : store_.setback(), history.time(),
-                SourceOf(store_.record(), context_.directory), OwnMark(context_));
+                SourceOf(context_.directory), OwnMark(context_));
   // The last primary told the time by its own clock, which may be ahead of this one and still
   // right.
   const Uptime now = context_.runtime.Now();
@@ -107,7 +105,7 @@ void PrimaryClock::NoteTold(Instant time) {
 
 // A look costs too much to take for each request.
 bool PrimaryClock::MustLook(const clock::Reading& clocks) const {
-  const bool one_clock = Quorum(store_.record()) == 1 || context_.links.one_machine();
+  const bool one_clock = context_.links.one_machine();
   if (!one_clock && !time_->followed() && followed_at_ != Uptime{} && time_->Lag(clocks) >= 0s) {
     return false;
   }
@@ -135,7 +133,7 @@ clock::Reading PrimaryClock::Peek() const {
 }
 
 clock::Look PrimaryClock::Look() const {
-  clock::Look look{.source = SourceOf(store_.record(), context_.directory),
+  clock::Look look{.source = SourceOf(context_.directory),
                    .own = OwnMark(context_),
                    .format = context_.runtime.format()};
   look.clocks = Peek();
@@ -150,19 +148,12 @@ clock::Look PrimaryClock::Look() const {
 
 void PrimaryClock::Review() {
   if (!time_) return;
-  // An idle lone replica does nothing but this, and would not learn that it can't serve.
-  const Uptime now = context_.runtime.Now();
-  if (followers_.Alone() && now >= context_.commons.catalog_confirmer.lease_until() + kIdleRead) {
-    followers_.Renew(now);
-  }
   const clock::Look look = Look();
   time_->Check(look);
   Conclude(look);
 }
 
-bool PrimaryClock::Unsettled() {
-  return time_ && !followers_.by_own_clock() && (JustSteppedBack() || JustGrewVague());
-}
+bool PrimaryClock::Unsettled() { return time_ && (JustSteppedBack() || JustGrewVague()); }
 
 // Of two clocks the faster counts, as it does for a life's start, and of more the second fastest.
 Duration PrimaryClock::WaitFor(Instant time) {
@@ -171,7 +162,6 @@ Duration PrimaryClock::WaitFor(Instant time) {
   const clock::Reading own = context_.links.clock().Read(now, context_.runtime.WallTime());
   std::vector clocks{arbiter.CorrectOwn(own).latest};
   const Witnesses others = followers_.OtherClocks(now);
-  if (others.links().empty()) clocks.front() += followers_.LastLead();
   for (const Link* const link : others.links()) {
     const clock::Sample& sample = link->sample();
     clocks.push_back(arbiter.Correct(*link, sample.clock).latest + (now - sample.answered));

@@ -15,8 +15,7 @@ namespace neap::replication {
 
 // This host's clock, now.
 [[nodiscard]] clock::Mark OwnMark(const Services& services);
-[[nodiscard]] clock::Source SourceOf(const catalog::Database& record,
-                                     const catalog::Directory& directory);
+[[nodiscard]] clock::Source SourceOf(const catalog::Directory& directory);
 
 class PrimaryClock {
  public:

@@ -24,8 +24,7 @@ class OneWrongClock : public ::testing::Test {
     rig.machine(host).Kill();
     host::Options options = rig.OptionsOf(host);
     if (host > 0) options.self.peer = fmt::format("host-0:{}", 10 + host);
-    options.process = {.kernel = boot_, .token = rig.world().random().Next()};
-    options.runs = [](std::uint64_t) { return false; };
+    options.boot = boot_;
     rig.Start(host, options);
   }
   // With no host spare, or the controller would move it.

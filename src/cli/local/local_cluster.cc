@@ -322,6 +322,11 @@ Result<ClusterFile> StartLocalCluster(LocalClusterOptions options) {
   NEAP_LET(const os::Descriptor lock, TakeTurn(options.dir));
   NEAP_LET(ClusterFile cluster, PlanLocalCluster(options));
   NEAP_TRY(CheckMigrated(cluster, options.dir));
+  if (CountNodes(cluster, kHost) < catalog::kLeastReplicas) {  // As version 0.5 allowed.
+    options.hosts = catalog::kLeastReplicas;
+    NEAP_LET(cluster, PlanLocalCluster(options));
+    fmt::print(stderr, "Adding a second host. Each database serves once it has a copy there\n");
+  }
   NEAP_TRY(CheckCanStart(cluster));
   NEAP_TRY(WriteLocalFiles(cluster, options));
   const auto has_data = [](const Node& node) { return HasEtcdData(node.dir); };

@@ -105,10 +105,6 @@ Result<ClusterFile> PlanLocalCluster(const LocalClusterOptions& options) {
   NEAP_TRY(add(kEtcd, options.etcd_members, 1));
 
   const std::size_t hosts = CountNodes(cluster, kHost);
-  if (!exists && hosts == 1 && !options.replicas) {
-    return Fail(ErrorKind::kInvalid,
-                "with one host, one failed disk loses data. Add --replicas 1 to accept that");
-  }
   if (options.replicas > hosts) {
     return Fail(ErrorKind::kInvalid, "--replicas {} needs as many hosts, and there are {}",
                 *options.replicas, hosts);

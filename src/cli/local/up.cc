@@ -18,7 +18,14 @@ struct UpOptions {
   LocalClusterOptions cluster;
   bool detach = false;
 
-  [[nodiscard]] Result<> Check() const { return admin::CheckChange(cluster.defaults); }
+  [[nodiscard]] Result<> Check() const {
+    if (cluster.hosts == 1U || cluster.replicas == 1U) {
+      return Fail(ErrorKind::kInvalid,
+                  "a database needs two replicas, on two hosts, since one can't tell that its disk "
+                  "has gone back. The smallest cluster is --hosts 2 --replicas 2");
+    }
+    return admin::CheckChange(cluster.defaults);
+  }
 };
 
 struct DownOptions {
@@ -83,7 +90,7 @@ void AddUpCommands(CLI::App& neap) {
   AddPath(up, "--dir", options.dir, "The cluster's folder")->required();
   up.add_flag("--detach", options.detach, "Return once it serves, and leave it running");
   AddCount(up, "--hosts", cluster.hosts, 1, kMost,
-           "How many hosts; may be raised later (default: 3)");
+           "How many hosts, from 2; may be raised later (default: 3)");
   AddCount(up, "--workers", cluster.workers, 0, kMost, "How many workers; likewise (default: 2)");
   up.add_option("--etcd-members", cluster.etcd_members, "How many etcd members (default: 1)")
       ->check(CLI::IsMember({1, 3, 5}).description(""))
@@ -102,7 +109,8 @@ void AddUpCommands(CLI::App& neap) {
   up.option_defaults()->group("For the whole cluster");
   AddSize(up, "--worker-rate", cluster.worker_bytes_per_s,
           "The input that each worker takes in a second (default: no cap)");
-  AddCount(up, "--replicas", cluster.replicas, 1, kMost, "Copies of each database (default: 3)");
+  AddCount(up, "--replicas", cluster.replicas, 1, kMost,
+           "Copies of each database, from 2 (default: 3)");
   AddDuration(up, "--replace-after", cluster.replace_after,
               "How long a host may be away and keep its replicas (default: 10m)");
 

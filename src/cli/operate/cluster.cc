@@ -15,19 +15,17 @@ namespace {
 
 using catalog::ClusterSettings;
 
-constexpr std::uint32_t kMostReplicas = 7;
-
 Outcome Describe(const ClusterSettings& settings) {
   const engine::Settings& defaults = settings.defaults;
   Outcome outcome{{{"replace_after_s", ToSeconds(settings.replace_after)},
-                   {"replicas", settings.replicas},
+                   {"replicas", settings.ReplicasOfNew()},
                    {"interval_s", ToSeconds(defaults.interval)},
                    {"slice_bytes", defaults.slice_bytes},
                    {"compression", FormatCompression(defaults.compression)},
                    {"max_bytes", defaults.max_bytes},
                    {"max_ops", defaults.max_operations_per_s}}};
   Table table({"replace after", FormatDuration(settings.replace_after)});
-  table.Add({"replicas", std::to_string(settings.replicas)});
+  table.Add({"replicas", std::to_string(settings.ReplicasOfNew())});
   AddSettingsRows(table, defaults);
   outcome.text = table.Text();
   return outcome;
@@ -47,7 +45,10 @@ struct SetOptions : OperatingOptions {
   admin::SettingsChange defaults;
   bool yes = false;
 
-  [[nodiscard]] Result<> Check() const { return admin::CheckChange(defaults); }
+  [[nodiscard]] Result<> Check() const {
+    NEAP_TRY(admin::CheckReplicas(replicas));
+    return admin::CheckChange(defaults);
+  }
 };
 
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
@@ -152,7 +153,7 @@ void AddClusterCommands(CLI::App& neap) {
   AddDuration(set.command, "--replace-after", set.options.replace_after,
               "How long a host may be away and keep its replicas");
   set.command.add_option("--replicas", set.options.replicas, "Copies of each new database")
-      ->check(CLI::Range(2U, kMostReplicas));
+      ->type_name("N");
   AddSettingsFlags(set.command, set.options.defaults);
   AddYesFlag(set.command, set.options.yes);
   AddTimeoutFlag(set.command, set.options);

@@ -98,7 +98,7 @@ struct SetOptions : NamedOptions {
     if (password || generate_password) return admin::CheckPassword(password);
     if (change.overlap > 0s)
       return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
-    if (change.settings != admin::SettingsChange{} || change.unpin ||
+    if (change.settings != admin::SettingsChange{} || change.replicas || change.unpin ||
         !change.add_families.empty() || change.default_ttl || change.max_ttl)
       return {};
     return Fail(ErrorKind::kInvalid, "name something to set");
@@ -146,8 +146,9 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   NEAP_CO_LET(const std::string cost,
               co_await WeighChange(cluster, options.name, change.settings, options.yes));
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
-  NEAP_CO_LET(Outcome outcome,
-              co_await Done(cluster, std::move(record), fmt::format("Changed {}.", options.name)));
+  std::string done = fmt::format("Changed {}.", options.name);
+  if (change.replicas) done += fmt::format(" Its replicas are on {}.", Join(record.wanted));
+  NEAP_CO_LET(Outcome outcome, co_await Done(cluster, std::move(record), std::move(done)));
   outcome.text += cost + Remark(change);
   if (options.generate_password) {
     outcome.json["password"] = password.generated;
@@ -160,6 +161,8 @@ void AddSet(CLI::App& db) {
   auto [command, options] =
       AddNamed(db, "set", "Change a database's settings or password while it runs", Set);
   AddSettingsFlags(command, options.change.settings);
+  command.add_option("--replicas", options.change.replicas, "How many copies it has")
+      ->type_name("N");
   CLI::Option* password = command.add_option("--password", options.password, "A new password");
   CLI::Option* generate =
       command

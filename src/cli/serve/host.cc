@@ -39,7 +39,7 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .cores = config.cores.value_or(os::CoreCount()),
           .restless = config.restless,
           .reads_by_lease = config.reads_by_lease,
-          .stopped_at = config.stopped_at};
+          .boot = os::BootId()};
 }
 
 struct Disks {
@@ -133,10 +133,8 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
 
 class HostService final : public Service {
  public:
-  HostService(os::Environment& environment, os::Presence presence, Disks disks,
-              host::Options options)
-      : presence_(std::move(presence)),
-        disks_(std::move(disks)),
+  HostService(os::Environment& environment, Disks disks, host::Options options)
+      : disks_(std::move(disks)),
         host_(environment.runtime(), disks_.folders, environment.network(), environment.consensus(),
               std::move(options)) {}
 
@@ -170,7 +168,6 @@ class HostService final : public Service {
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
   }
 
-  os::Presence presence_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
@@ -187,12 +184,8 @@ Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const No
   for (const std::string& folder : config.given_up_folders) {
     NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));
   }
-  os::Presence presence(environment.runtime().random().Next());
-  options.process = {presence.kernel(), presence.token()};
-  options.runs = os::Presence::MayLive;
   NEAP_LET(Disks disks, OpenDisks(environment.runtime(), config));
-  return std::make_unique<HostService>(environment, std::move(presence), std::move(disks),
-                                       std::move(options));
+  return std::make_unique<HostService>(environment, std::move(disks), std::move(options));
 }
 
 }  // namespace neap::cli

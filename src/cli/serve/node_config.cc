@@ -23,12 +23,6 @@ Result<Address> ParseAddress(std::string_view text) {
   return Address(text);
 }
 
-// An address, and perhaps the number of one start there.
-Result<std::string> ParseStart(std::string_view text) {
-  NEAP_TRY(ParseAddress(text.substr(0, text.find('/'))));
-  return std::string(text);
-}
-
 Result<NodeName> ParseName(std::string_view text) {
   NEAP_TRY(catalog::CheckName("node", text));
   return NodeName(text);
@@ -202,12 +196,6 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
     AddList(command, "--give-up-folder", config.given_up_folders,
             "A data folder whose disk has been wiped or destroyed, by the id that doctor gives")
         ->type_name("ID");
-    // Ends the wait of databases with one replica for an earlier start; there is no figure. It is
-    // off since both starts could serve if that one still runs. Give it once you know that it has
-    // stopped for good. See journal/bugs/1.15-two-starts.md.
-    AddParsed(command, "--stopped-at", config.stopped_at, ParseStart,
-              "An earlier start that has stopped for good, as the host's log names it")
-        ->type_name("ADDRESS");
     AddMemoryFlags(command, config.memory_bytes, config.cache_bytes);
     command.add_option("--cores", config.cores, "The most to serve tenants on (default: all)")
         ->type_name("N")

@@ -35,7 +35,6 @@ struct NodeConfig {
   // Hosts.
   std::vector<std::filesystem::path> more_dirs;
   std::vector<std::string> given_up_folders;
-  Address stopped_at;
   std::optional<std::uint64_t> memory_bytes;
   std::optional<std::uint64_t> cache_bytes;
   std::optional<std::size_t> cores;

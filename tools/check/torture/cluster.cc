@@ -181,8 +181,7 @@ Task<> Cluster::RunHost(Node& node) {
                                                .cores = setup_.cores,
                                                .restless = true,
                                                .reads_by_lease = setup_.reads_by_lease,
-                                               .given_up = node.given_up,
-                                               .stopped_at = copy_runs ? "" : kCopyPeer});
+                                               .given_up = node.given_up});
   const Error error = (co_await node.host->Run()).error();
   spdlog::error("exits: {}", error.message);
   ++node.exits;

@@ -156,7 +156,7 @@ bool Nemesis::VictimRecovered() const {
 }
 
 bool Nemesis::MayDamage(Node& host) {
-  if (cluster_.catalog_lost || cluster_.setup().cluster.replicas == 1) return false;
+  if (cluster_.catalog_lost) return false;
   if (victim_ == &host) return host.unmounted == nullptr;
   if (!VictimRecovered()) return false;
   flips_.clear();

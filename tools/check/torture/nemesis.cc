@@ -187,8 +187,7 @@ void Nemesis::Pause(Node& host) {
     return Inflict(host.name() + " is paused", [&runtime] { runtime.Resume(); });
   }
   // If its wall clock stands still too, that is the one wrong clock, until it is put right.
-  const bool wall_too = !persistent_ && wrong_clock_ == nullptr &&
-                        cluster_.setup().cluster.replicas > 1 && random_.Chance(0.5);
+  const bool wall_too = !persistent_ && wrong_clock_ == nullptr && random_.Chance(0.5);
   if (wall_too) {
     wrong_clock_ = &host;
     cluster_.clock_has_stepped = true;
@@ -415,7 +414,7 @@ void Nemesis::LoseCatalog(Node&) {
 }
 
 void Nemesis::StepClock(Node& host) {
-  if (wrong_clock_ != nullptr || cluster_.setup().cluster.replicas == 1) return;
+  if (wrong_clock_ != nullptr) return;
   wrong_clock_ = random_.Chance(0.2) ? &AnyWorker() : &host;
   constexpr std::array<Duration, 7> kSteps = {140ms, 900ms, 900ms, 2s, 1min, 24h * 365, 24h * 365};
   const Duration step = kSteps[random_.Below(kSteps.size())] * (random_.Chance(0.5) ? 1 : -1);

@@ -9,6 +9,7 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/recovery.h"
+#include "admin/replica_count.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
 #include "base/rare.h"
@@ -21,6 +22,7 @@ using replication::Standing;
 
 constexpr int kMostCopies = 3;
 constexpr int kMostAddedFamilies = 4;
+constexpr std::size_t kMostReplicas = 5;
 
 std::optional<Standing> StandingOf(const Node& node, DbId id) {
   if (node.destroyed) return Standing::kUnsound;
@@ -52,7 +54,7 @@ Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers
        {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
         &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
         &Operator::BackUpAndRestore, &Operator::PurgeAgainAndAgain, &Operator::PassTheRoleRound,
-        &Operator::AddFamily, &Operator::Salvage}) {
+        &Operator::AddFamily, &Operator::Salvage, &Operator::ChangeReplicas}) {
     if (random_.Chance(cluster.setup().chore_share)) repertoire_.push_back(chore);
   }
 }
@@ -214,6 +216,35 @@ Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
   co_return {};
 }
 
+// TidyUp puts the number back.
+Task<Result<>> Operator::ChangeReplicas(const Tenant& tenant) {
+  const std::size_t most = std::min<std::size_t>(cluster_.hosts().size(), kMostReplicas);
+  changed_replicas_ = true;
+  const auto replicas =
+      static_cast<std::uint32_t>(catalog::kLeastReplicas + random_.Below(most - 1));
+  NEAP_CO_TRY(co_await desk_.Run(
+      fmt::format("db set {} --replicas {}", tenant.name, replicas), [&](Session& session) {
+        return admin::ChangeDatabase(session, tenant.name, {.replicas = replicas});
+      }));
+  Rare<"torture: a database was given another number of replicas">();
+  co_return {};
+}
+
+// The command would wait for any destroyed host, which can be removed only after this.
+Task<Result<>> Operator::PutReplicasBack(const Tenant& tenant) {
+  const std::size_t usual = cluster_.setup().cluster.replicas;
+  NEAP_CO_LET(const catalog::Database record, cluster_.Record(tenant.id));
+  if (record.wanted.size() == usual) co_return {};
+  co_return co_await desk_.Insist(
+      "db set --replicas, without its wait", [&](Session& session) -> Task<Result<>> {
+        admin::ReplicaCounter counter(session);
+        co_await counter.ConsultHosts();
+        NEAP_CO_TRY(co_await session.Update(
+            tenant.id, [&](catalog::Database& latest) { return counter.Set(latest, usual); }));
+        co_return {};
+      });
+}
+
 // It may come in the middle of a clone or a backup, whose settings must then have it.
 Task<Result<>> Operator::AddFamily(const Tenant& tenant) {
   const std::string name = fmt::format("added{}", random_.Below(kMostAddedFamilies));
@@ -347,6 +378,8 @@ Task<Result<>> Operator::TidyUp() {
       return admin::DropDatabase(session, record.id);
     }));
   }
+  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(co_await PutReplicasBack(tenant));
+  changed_replicas_ = false;
   for (const Node* host : cluster_.hosts()) {
     if (!host->destroyed) continue;
     NEAP_CO_TRY(co_await desk_.Insist("host remove " + host->name(),

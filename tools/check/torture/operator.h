@@ -21,13 +21,14 @@ class Operator {
   // Backs a database up to a folder that crawls, again and again until Stop.
   void BackUpSlowly();
   // After Stop. Undoes or finishes what the commands and the faults left: a lost catalog, drained
-  // and destroyed hosts, a paused pool, half-made copies.
+  // and destroyed hosts, a paused pool, half-made copies, other numbers of replicas.
   Task<Result<>> TidyUp();
   // Overrides for any database that waits because one of its two in-sync replicas was the victim's.
   // The other has every write, so nothing is lost.
   void AcceptLossIfStuck(Node& victim);
   Task<Result<>> SetPoolPaused(bool paused);
   [[nodiscard]] bool may_have_paused_pool() const { return pausing_; }
+  [[nodiscard]] bool may_have_changed_replicas() const { return changed_replicas_; }
 
   // The first wrong thing that a command did or said.
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
@@ -45,6 +46,7 @@ class Operator {
   Task<Result<>> PassTheRoleRound(const Tenant& tenant);
   Task<Result<>> Show(const Tenant& tenant);
   Task<Result<>> ChangeSettings(const Tenant& tenant);
+  Task<Result<>> ChangeReplicas(const Tenant& tenant);
   Task<Result<>> AddFamily(const Tenant& tenant);
   Task<Result<>> Salvage(const Tenant& tenant);
   Task<Result<>> PausePool(const Tenant& tenant);
@@ -52,6 +54,7 @@ class Operator {
   Task<Result<>> BackUpAndRestore(const Tenant& tenant);
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
+  Task<Result<>> PutReplicasBack(const Tenant& tenant);
   Task<Result<>> RebuildCatalog();
   Task<Result<>> DropSetAside(std::string name);
   void Note(Result<> result);
@@ -64,7 +67,8 @@ class Operator {
   Desk desk_{cluster_};
   std::vector<Chore> repertoire_;
   int copies_ = 0;
-  bool pausing_ = false;          // And it has not been resumed since the commands stopped.
+  bool pausing_ = false;  // And it has not been resumed since the commands stopped.
+  bool changed_replicas_ = false;
   std::set<std::string> kept_;    // Copies that were finished, and not dropped.
   std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;

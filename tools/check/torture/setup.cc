@@ -21,7 +21,7 @@ Setup Setup::Draw(Random& random) {
   setup.workers = 1 + random.Below(2);
   setup.databases = 1 + random.Below(3);
   setup.families = 1 + random.Below(3);
-  setup.cluster.replicas = OneOf<std::uint32_t>(random, {3, 3, 3, 3, 3, 3, 3, 3, 2, 1});
+  setup.cluster.replicas = OneOf<std::uint32_t>(random, {3, 3, 3, 3, 3, 3, 3, 3, 2, 2});
   setup.cluster.replace_after = OneOf<Duration>(random, {3s, 10s, 10min});
   engine::Settings& defaults = setup.cluster.defaults;
   defaults.interval = OneOf<Duration>(random, {8s, 15s, 30s});
