@@ -104,11 +104,9 @@ Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   while (true) {
     if (!links.one_machine()) CompareWithNeighbours(context);
     clock::Leaps leaps = links.NoteLeaps();
-    const bool served_alone = context.runtime.format() >= Format::kV5 &&
-                              context.commons.catalog_confirmer.answered_beat() > 0;
     // With no steps, the file is what shows one that comes while the host is stopped.
-    const bool counts = links.one_machine() || served_alone || stored ||
-                        (!leaps.steps.empty() && leaps.steps.front().until);
+    const bool counts =
+        links.one_machine() || stored || (!leaps.steps.empty() && leaps.steps.front().until);
     const bool outdated = !stored || Encode(stored->steps) != Encode(leaps.steps) ||
                           (leaps.read_at >= links_up && SetBackSince(*stored, links));
     if (counts && outdated) {

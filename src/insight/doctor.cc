@@ -312,15 +312,13 @@ void CheckPlacement(const Survey& survey, Findings& findings) {
       findings);
   Suspects few;
   for (const DatabaseView& view : survey.databases) {
-    const std::size_t copies = view.record.wanted.size();
-    if (view.record.dropped || copies > 2) continue;
-    few.Add(view.record.name, -static_cast<double>(copies), Severity::kWarning,
-            fmt::format("{} has {}.", view.record.name,
-                        copies == 1 ? "one copy, so losing a disk loses its data"
-                                    : "two copies, so losing a host stops it"));
+    if (view.record.dropped || view.record.wanted.size() != 2) continue;
+    few.Add(view.record.name, 0, Severity::kWarning,
+            fmt::format("{} has two copies, so losing a host stops it.", view.record.name));
   }
   few.Report(findings, "copies",
-             "Run `neap cluster set --replicas 3`, which applies to new databases.");
+             "Run `neap db set NAME --replicas 3`, and for new databases `neap cluster set "
+             "--replicas 3`.");
 }
 
 void CheckVersions(const Survey& survey, Findings& findings) {

@@ -23,8 +23,9 @@ constexpr const char* kNoWorkers = "No worker is up. Start them.";
 
 std::string ServiceRemedy(const DatabaseView& view) {
   const catalog::Database& record = view.record;
-  const bool can_fail_over = view.LiveCopies() >= std::min<std::size_t>(2, record.wanted.size());
+  const bool can_fail_over = view.LiveCopies() >= catalog::kLeastReplicas;
   if (!can_fail_over && !view.away.empty()) return BringBack(view) + ".";
+  if (record.wanted.size() == 1) return "Add a host, or make room on one. It is then copied there.";
   if (record.origin == catalog::Origin{} && record.config.in_sync.empty())
     return "If its `neap db restore` was cut off, run that again.";
   return "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`.";

@@ -23,6 +23,13 @@ class Nudge final : Link::Watcher {
   Signal& signal_;
 };
 
+bool HasWritesAfter(const History& history, LogIndex index) {
+  while (index < history.last().index) {
+    if (history.at(++index).has_writes()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // Whether the record gives this replica an epoch to lead.
@@ -320,6 +327,11 @@ void Replica::DropDamagedEdit(const Votes& votes) {
     Rare<"replication: an inherited edit was dropped for a damaged file">();
     store_.TruncateAfter(before);
   } else if (LastCopy(record())) {
+    // Version 0.5 acknowledged whatever an only replica had logged, and noted the commit later.
+    const bool loss_accepted = excused_epoch_ == config.epoch || catalog::WasOverruled(record());
+    if (!loss_accepted && HasWritesAfter(store_.history(), store_.intact())) {
+      return store_.Commit(store_.furnished());
+    }
     store_.TruncateAfter(store_.intact());
   }
 }

@@ -4,6 +4,7 @@
 #include "admin/settings.h"
 #include "catalog/backups.h"
 #include "tests/admin/rig.h"
+#include "tests/host/every_clock.h"
 
 namespace neap::admin {
 namespace {
@@ -123,11 +124,9 @@ TEST_F(RepeatedBackup, DoesNotAskAboutOverwrittenOrExpiredKeys) {
 }
 
 TEST_F(RepeatedBackup, CountsKeysThatWillExpireThoughTheOnlyClockWasOnceFast) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
-  rig.machine(0).runtime().SetClockError(24h);
+  SetEveryClocksError(rig, Rig::kHosts, 24h);
   ASSERT_EQ(rig.Do(0, {"GET", "absent"}), "(nil)");
-  rig.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(rig, Rig::kHosts, 0s);
   rig.world().RunFor(10s);
   Each(1, 100, "redis.call('SET', 'session' .. i, i, 'EX', 3600)");
   ASSERT_EQ(Refusal(), "");

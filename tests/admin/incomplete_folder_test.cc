@@ -22,14 +22,23 @@ class IncompleteFolder : public testing::TestWithParam<std::string> {
     rig.Fill(0, 20, "secret");
   }
 
-  void MakeItTheOnlyReplica() {
-    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-    ASSERT_TRUE(world.RunUntil([&] { return rig.Record().holders.size() == 1; }, 1min));
+  // It keeps one other replica, which is being copied likewise.
+  void LeaveItNoWholePeer() {
+    rig.Change([](catalog::Database& record) {
+      record.wanted = {"host-0", "host-1"};
+      record.pinned = true;
+    });
+    ASSERT_TRUE(world.RunUntil([&] { return rig.Record().holders.size() == 2; }, 1min));
+    peer_too = true;
   }
   void StopInMidCopy() {
     machine.LosePower();
     disk.RemoveAll(GetParam() + "/");
     arrived = disk.TakeImage();
+    if (!peer_too) return;
+    rig.machine(1).LosePower();
+    rig.machine(1).disk().RemoveAll(GetParam() + "/");
+    rig.Start(1);
   }
   void Start() {
     rig.Start(0);
@@ -56,10 +65,11 @@ class IncompleteFolder : public testing::TestWithParam<std::string> {
   sim::Machine& machine = rig.machine(0);
   sim::Disk& disk = machine.disk();
   sim::Disk::Image arrived;
+  bool peer_too = false;
 };
 
 TEST_P(IncompleteFolder, IsKeptThroughCrashesUntilTheLossIsAccepted) {
-  MakeItTheOnlyReplica();
+  LeaveItNoWholePeer();
   StopInMidCopy();
   for (Duration lasts = 0ms; lasts < 40ms; lasts += 1ms) {
     rig.Start(0);
@@ -90,7 +100,7 @@ TEST_P(IncompleteFolder, OrUntilAPeerHasFilledIt) {
 }
 
 TEST_P(IncompleteFolder, OrUntilItIsDropped) {
-  MakeItTheOnlyReplica();
+  LeaveItNoWholePeer();
   StopInMidCopy();
   Start();
   ASSERT_THAT(SetAside(), Not(IsEmpty()));
@@ -101,7 +111,7 @@ TEST_P(IncompleteFolder, OrUntilItIsDropped) {
 
 // Otherwise a power loss could bring it back, and version 0.3 would refuse a sound folder.
 TEST_P(IncompleteFolder, TheFileThatBarsOlderVersionsThenGoesForGood) {
-  MakeItTheOnlyReplica();
+  LeaveItNoWholePeer();
   StopInMidCopy();
   Start();
   const auto bar = testing::Contains(HasSubstr("checkpoints/ffffffffffffffff"));
@@ -112,22 +122,21 @@ TEST_P(IncompleteFolder, TheFileThatBarsOlderVersionsThenGoesForGood) {
 }
 
 TEST_P(IncompleteFolder, ANeighboursPurgeWaitsForIt) {
-  MakeItTheOnlyReplica();
+  LeaveItNoWholePeer();
   const catalog::Database model = rig.Record();
-  rig.Must(
-      rig.admin().catalog().Create({.id = DbId{2},
-                                    .name = "neighbour",
-                                    .created = world.WallTime(),
-                                    .settings = model.settings,
-                                    .passwords = model.passwords,
-                                    .wanted = {"host-1", "host-2", "host-3", "host-4", "host-0"}}));
+  rig.Must(rig.admin().catalog().Create({.id = DbId{2},
+                                         .name = "neighbour",
+                                         .created = world.WallTime(),
+                                         .settings = model.settings,
+                                         .passwords = model.passwords,
+                                         .wanted = {"host-2", "host-3", "host-4", "host-0"}}));
   world.RunFor(5s);
   rig.Use("neighbour");
-  rig.Fill(1, 20, "private");
+  rig.Fill(2, 20, "private");
   ASSERT_THAT(disk.Search("private-"), Not(IsEmpty()));
   StopInMidCopy();
   Start();
-  rig.Fill(1, 20, "later");
+  rig.Fill(2, 20, "later");
   rig.Reconnect({.patience = 10s});
   const Result<Purge> purge = world.Run(PurgeDatabase(rig.admin(), "neighbour", true));
   ASSERT_FALSE(purge);

@@ -289,8 +289,8 @@ class MendingBeforeALeave : public Mending {
 };
 
 TEST_F(MendingBeforeALeave, ForFewerReplicas) {
-  Spoil(0, 100, 2000);
-  Want({"host-0"});
+  for (const std::size_t host : {0, 1}) Spoil(host, 100, 2000);
+  Want({"host-0", "host-1"});
   ExpectAllKeptAndHost2Erased();
 }
 
@@ -344,12 +344,10 @@ TEST_F(MendingBeforeALeave, NorIsAReaderWaitedForOnceItIsEvicted) {
 }
 
 TEST_F(MendingBeforeALeave, AReaderThatNeedsLongerThanUsualGetsIt) {
-  Want({"host-0", "host-2"});
-  rig_.world().RunFor(5s);
   rig_.worker().LosePower();  // So that the file stays.
   rig_.Change([](catalog::Database& record) { record.settings.interval = 10s; });
-  disk(0).conditions().latency = {900ms, 900ms};
-  Want({"host-0"});
+  for (const std::size_t host : {0, 1}) disk(host).conditions().latency = {900ms, 900ms};
+  Want({"host-0", "host-1"});
   rig_.world().RunFor(1min);
   EXPECT_TRUE(Has(0));
   EXPECT_FALSE(Has(2));

@@ -21,10 +21,13 @@ TEST(Overlap, LastsAsLongAsAskedWhateverTheOperatorsClockSays) {
   }
 }
 
-TEST(Overlap, AndWhateverTheClockOfADatabasesOnlyHostSays) {
+TEST(Overlap, AndWhateverTheClockOfADatabasesPrimarySays) {
   for (const Duration error : {Duration(-1h), Duration(1h)}) {
     Rig rig;
-    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+    rig.Change([](catalog::Database& record) {
+      record.wanted = {"host-0", "host-1"};
+      record.pinned = true;
+    });
     ASSERT_TRUE(rig.Settle());
     rig.world().RunFor(30s);
     rig.machine(0).runtime().SetClockError(error);

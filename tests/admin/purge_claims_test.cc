@@ -249,9 +249,7 @@ TEST_F(PurgeClaims, APrimaryWithAFastClockClaimsNothingOfTheFuture) {
 }
 
 TEST_F(PurgeClaims, APrimaryWhoseDiskIsStalledIsNotCalledServing) {
-  rig.Change([](catalog::Database& record) { record.wanted.resize(1); });
-  ASSERT_TRUE(rig.Settle());
-  rig.machine(0).disk().Stall(1h);
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).disk().Stall(1h);  // None takes over.
   ASSERT_NE(rig.Do(0, {"SET", "k", "v"}), "OK");
   EXPECT_THAT(rig.Show("acme").WhyNotServing(), HasSubstr("disk is stalled"));
 }

@@ -233,8 +233,11 @@ class UnfinishedSalvage : public SalvagedCollections {
  protected:
   using Shelf = collections::Stream::Shelf;
 
-  void DamageTheOnlyCopy() {
-    rig_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  void DamageBothCopies() {
+    rig_.Change([](catalog::Database& record) {
+      record.wanted = {"host-0", "host-1"};
+      record.pinned = true;
+    });
     EXPECT_TRUE(rig_.Settle());
     DamageBlocks();
   }
@@ -284,8 +287,8 @@ class UnfinishedSalvage : public SalvagedCollections {
   void Finish() { rig_.Must(SalvageFiles(rig_.admin(), "acme", {})); }
 };
 
-TEST_P(UnfinishedSalvage, NoRemovedMemberComesBackOnOneCopy) {
-  DamageTheOnlyCopy();
+TEST_P(UnfinishedSalvage, NoRemovedMemberComesBackOnTwoCopies) {
+  DamageBothCopies();
   EXPECT_EQ(CountReturns(), 0);
 }
 

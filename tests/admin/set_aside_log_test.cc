@@ -13,26 +13,20 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-void WantOneReplica(Rig& rig) {
-  rig.Must(rig.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
-    settings.replicas = 1;
-    return Result<>();
-  }));
-}
-
-// Host 0 has the only replica of acme, and no other host could take it.
+// Host 0 has a replica of acme. The other is lost when host 0 first loses power, and no other host
+// could take its place.
 class SetAsideLog : public testing::Test {
  protected:
   static constexpr Duration kInterval = 40s;
 
   SetAsideLog() {
-    WantOneReplica(rig);
     rig.Change([](catalog::Database& record) {
       record.settings.interval = kInterval;
-      record.wanted = {"host-0"};
+      record.wanted = {"host-0", "host-1"};
+      record.pinned = true;
     });
-    EXPECT_TRUE(world.RunUntil([&] { return rig.Record().holders.size() == 1; }, 1min));
-    for (std::size_t host = 1; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+    EXPECT_TRUE(world.RunUntil([&] { return rig.Record().holders.size() == 2; }, 1min));
+    for (std::size_t host = 3; host < Rig::kHosts; ++host) rig.machine(host).Kill();
     world.RunFor(15s);
     rig.Fill(0, 20, "first");
     rig.Must(PurgeDatabase(rig.admin(), "acme", true));
@@ -46,20 +40,25 @@ class SetAsideLog : public testing::Test {
                                            .created = world.WallTime(),
                                            .settings = model.settings,
                                            .passwords = model.passwords,
-                                           .wanted = {"host-0"}}));
+                                           .wanted = {"host-0", "host-2"},
+                                           .pinned = true}));
     world.RunFor(2s);
     rig.Use("neighbour");
     rig.Fill(0, 20, "private");
   }
+  void LosePower() {
+    for (const std::size_t host : {0, 1}) rig.machine(host).LosePower();
+    rig.machine(1).disk().Restore({});
+  }
   void RestartWithADamagedCheckpoint() {
-    machine.LosePower();
+    LosePower();
     disk.FlipBit(log::CheckpointPath(Rig::kDb), 30);
     rig.Start(0);
     world.RunFor(3s);
   }
   // As docs/disks.md says to. The simulated disk has no dates, so all the live files go.
   void PutTogether(const std::string& late, const std::string& bytes) {
-    machine.LosePower();
+    LosePower();
     sim::Disk::Image image = disk.TakeImage();
     for (const auto& [path, contents] : std::exchange(image.files, {})) {
       if (path.starts_with("log/") || path.starts_with("checkpoints/")) continue;
@@ -115,7 +114,7 @@ TEST_F(SetAsideLog, TheReplicaThatWaitsGetsItsWritesBackLongAfterANeighbourHasGo
   AddNeighbour(kInterval);
   rig.Use("acme");
   rig.Fill(0, 20, "confirmed");
-  machine.LosePower();
+  LosePower();
   const std::string late = log::CheckpointPath(Rig::kDb);
   sim::Disk::Image arrived = disk.TakeImage();
   const std::string bytes = arrived.files.extract(late).mapped();
@@ -128,19 +127,21 @@ TEST_F(SetAsideLog, TheReplicaThatWaitsGetsItsWritesBackLongAfterANeighbourHasGo
   EXPECT_THAT(rig.Search("private-"), IsEmpty());
 
   PutTogether(late, bytes);
+  rig.Start(1);
+  world.RunFor(3s);
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("acme"), "host-0"));
   rig.Use("acme");
   rig.ExpectFilled(0, 20, "confirmed");
 }
 
 TEST_F(SetAsideLog, WhatCannotBeDividedStaysAndTheNeighboursPurgeSaysSo) {
   AddNeighbour(kInterval);
-  machine.LosePower();
+  LosePower();
   const std::string segment = disk.Search("private-").at(0);
   disk.FlipBit(segment, 1);
   const std::string found = disk.Contents(segment);
   rig.Start(0);
   world.RunFor(3s);
-  rig.Must(AcceptLoss(rig.admin(), rig.Show("neighbour"), "host-0"));
   world.RunFor(3 * kInterval);
   const std::string aside = std::string(segment).insert(segment.find('/'), "-set-aside");
   ASSERT_THAT(disk.Paths(), testing::Contains(aside));
@@ -155,11 +156,10 @@ TEST_F(SetAsideLog, WhatCannotBeDividedStaysAndTheNeighboursPurgeSaysSo) {
 // Every record is whole, and says whose it is.
 TEST_F(SetAsideLog, ANeighbourShouldBePurgedOnTimeThoughASegmentsHeaderIsDamaged) {
   AddNeighbour(kInterval);
-  machine.LosePower();
+  LosePower();
   disk.FlipBit(disk.Search("private-").at(0), 1);
   rig.Start(0);
   world.RunFor(3s);
-  rig.Must(AcceptLoss(rig.admin(), rig.Show("neighbour"), "host-0"));
   rig.Fill(0, 20, "later");
   world.RunFor(kInterval + (kInterval / 20) + 5s);
   const bool purged = rig.Search("private-").empty();
@@ -168,18 +168,25 @@ TEST_F(SetAsideLog, ANeighbourShouldBePurgedOnTimeThoughASegmentsHeaderIsDamaged
 
 TEST_F(SetAsideLog, WithNoSuchNeighbourItIsKeptForGood) {
   AddNeighbour(kInterval);
-  machine.LosePower();
+  LosePower();
   disk.RemoveAll("log/");
   rig.Start(0);
   world.RunFor(3 * kInterval);
   EXPECT_TRUE(HasSetAside());
 }
 
+// So that host 4 has no sound peer to catch up from.
+void DamageHost3Too(Rig& rig) {
+  rig.machine(3).LosePower();
+  sim::Disk& disk = rig.machine(3).disk();
+  for (const std::string& path : disk.Search("private-")) disk.FlipBit(path, 1);
+  rig.Start(3);
+}
+
 // The database has no file and no checkpoint yet, and the head of its segment is damaged.
 class UnreadableSegment : public testing::TestWithParam<std::vector<std::size_t>> {
  protected:
   UnreadableSegment() {
-    WantOneReplica(rig);
     rig.machine(4).Kill();
     rig.Start(4, rig.OptionsOf(4), GetParam());
     world.RunFor(15s);
@@ -192,6 +199,7 @@ class UnreadableSegment : public testing::TestWithParam<std::vector<std::size_t>
     rig.Use("lone");
     rig.Fill(4, 20, "private");
     rig.machine(4).LosePower();
+    DamageHost3Too(rig);
     for (const std::size_t number : GetParam()) {
       sim::Disk& disk = rig.machine(4).disk(number);
       for (const std::string& path : disk.Search("private-")) {
@@ -205,8 +213,11 @@ class UnreadableSegment : public testing::TestWithParam<std::vector<std::size_t>
 
   Rig rig;
   sim::World& world = rig.world();
-  catalog::Database lone{
-      .id = DbId{2}, .name = "lone", .created = world.WallTime(), .wanted = {"host-4"}};
+  catalog::Database lone{.id = DbId{2},
+                         .name = "lone",
+                         .created = world.WallTime(),
+                         .wanted = {"host-4", "host-3"},
+                         .pinned = true};
 };
 
 TEST_P(UnreadableSegment, IsKeptForTheReplicaThatOnlyItHasUntilThatIsDropped) {
@@ -228,7 +239,6 @@ TEST_P(UnreadableSegment, IsKeptForTheReplicaThatOnlyItHasUntilThatIsDropped) {
 TEST(TwoUnreadableSegments, BothAreKeptForEitherReplica) {
   for (const std::size_t dropped : {0, 1}) {
     Rig rig;
-    WantOneReplica(rig);
     sim::Machine& machine = rig.machine(4);
     machine.Kill();
     rig.Start(4, rig.OptionsOf(4), {0, 1});
@@ -242,12 +252,14 @@ TEST(TwoUnreadableSegments, BothAreKeptForEitherReplica) {
                                              .created = rig.world().WallTime(),
                                              .settings = model.settings,
                                              .passwords = model.passwords,
-                                             .wanted = {"host-4"}}));
+                                             .wanted = {"host-4", "host-3"},
+                                             .pinned = true}));
       rig.world().RunFor(2s);
       rig.Use(names[i]);
       rig.Fill(4, 20, "private-" + names[i]);
     }
     machine.LosePower();
+    DamageHost3Too(rig);
     for (const std::size_t number : {0, 1}) {
       sim::Disk& disk = machine.disk(number);
       ASSERT_THAT(disk.Search("private-"), Not(IsEmpty()));

@@ -19,11 +19,13 @@ class SightTest : public LostCatalogTest {
   purge::Elsewhere Elsewhere(const std::string& name) {
     return rig.Must(PurgeDatabase(Operator(), name, false)).elsewhere;
   }
-  // Host 3 has the only copy of it.
+  // Hosts 3 and 4 have the only copies of it.
   void CreateLoner() {
     const catalog::Database model = rig.Record();
-    rig.Must(rig.admin().catalog().Create(
-        {.id = DbId{2}, .name = "loner", .settings = model.settings, .wanted = {"host-3"}}));
+    rig.Must(rig.admin().catalog().Create({.id = DbId{2},
+                                           .name = "loner",
+                                           .settings = model.settings,
+                                           .wanted = {"host-3", "host-4"}}));
     world.RunFor(10s);
   }
 
@@ -36,33 +38,34 @@ TEST_F(SightTest, AWholeCatalogHidesNothingWhoeverIsSilent) {
   EXPECT_EQ(Trouble(), "");
 }
 
-// Seed 415141: a database has fewer copies than the settings say, and its host is down.
+// Seed 415141: a database has fewer copies than the settings say, and its hosts are down.
 TEST_F(SightTest, AnEmptiedCatalogIsNotTakenForANewOne) {
   CreateLoner();
   rig.Must(DropDatabase(rig.admin(), Rig::kDb));
   Kill({0, 1, 2, 3, 4});
   LoseTheCatalog();
-  Start({0, 1, 2, 4});
+  Start({0, 1, 2});
   EXPECT_THAT(Blind(), HasSubstr("host-3"));
   EXPECT_THAT(Trouble(), HasSubstr("neap catalog rebuild"));
   EXPECT_THAT(Create({.names = {"loner"}}), HasSubstr("neap catalog rebuild"));
-  EXPECT_THAT(Rebuild().unheard, ElementsAre("host-3"));
+  EXPECT_THAT(Rebuild().unheard, ElementsAre("host-3", "host-4"));
   EXPECT_THAT(Create({.names = {"loner"}}), HasSubstr("neap catalog rebuild"));
 }
 
 TEST_F(SightTest, ARebuildThatMissedAHostLeavesDoubtUntilThatIsHeard) {
   CreateLoner();
-  Kill({3});
+  Kill({3, 4});
   LoseTheCatalog();
   Rebuild();
   EXPECT_THAT(Trouble(), HasSubstr("did not hear from every host"));
-  EXPECT_THAT(Blind(), HasSubstr("on host-3 that the catalog has lacked since the rebuild at"));
+  EXPECT_THAT(Blind(),
+              HasSubstr("on host-3, host-4 that the catalog has lacked since the rebuild at"));
   EXPECT_THAT(Refusal(SurveyDatabase(Operator(), "loner")), HasSubstr("host-3"));
   Rebuild(true);
   EXPECT_THAT(Blind(), HasSubstr("host-3"));
-  Start({3});
+  Start({3, 4});
   Rebuild();
-  Kill({3});
+  Kill({3, 4});
   EXPECT_EQ(Blind() + Trouble(), "");
 }
 

@@ -44,6 +44,8 @@ constexpr std::array kCommands = std::to_array<Command>({
     {"create --from", [](Cluster& c, io::Disk&) { return Create(c, "acme"); }},
     {"clone", [](Cluster& c, io::Disk&) { return Succeeds(CloneDatabase(c, "acme", "new")); }},
     {"set", [](Cluster& c, io::Disk&) { return Succeeds(ChangeDatabase(c, "acme", {{1h}})); }},
+    {"set --replicas",
+     [](Cluster& c, io::Disk&) { return Succeeds(ChangeDatabase(c, "acme", {.replicas = 4})); }},
     {"move", [](Cluster& c, io::Disk&) { return Succeeds(MoveDatabase(c, "acme", "host-1")); }},
     {"move away",
      [](Cluster& c, io::Disk&) { return Succeeds(MoveDatabase(c, "acme", "host-4")); }},

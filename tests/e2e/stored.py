@@ -1,4 +1,4 @@
-"""Samples of everything that a release stores: a host's folder, the catalog and a backup.
+"""Samples of everything that a release stores: hosts' folders, the catalog and a backup.
 
 When a format gets a new version, add a sample beside the old ones, which must never change:
 
@@ -22,7 +22,7 @@ from pathlib import Path
 from harness import running_cluster, split_address
 from tools.local_cluster import wait_until
 
-ONE_HOST = ("--hosts", 1, "--replicas", 1)
+FOLDERS = {"host-0": "host", "host-1": "second-host"}  # Up to format 5, only the first.
 FAMILIES = ("a", "b")
 YEAR_2200 = 7_258_118_400
 MEMBERS = [f"member-{i:03}".encode() for i in range(300)]
@@ -102,17 +102,25 @@ def readdress(value, address):
 
 
 def install(sample, cluster):
-    """Gives an empty cluster of one host the sample's folder and catalog. Only etcd then runs."""
-    cluster.kill("host-0")
-    shutil.rmtree(cluster.dir / "host-0")
-    shutil.copytree(sample / "host", cluster.dir / "host-0")
+    """Gives an empty cluster of two hosts the sample's folders and catalog. Only etcd then runs.
+    If the sample has one host, so has the cluster, as `neap up` could make it up to version 0.5."""
+    cluster.kill("host")
+    for name, folder in FOLDERS.items():
+        shutil.rmtree(cluster.dir / name)
+        if (sample / folder).exists():
+            shutil.copytree(sample / folder, cluster.dir / name)
+        else:
+            listed = json.loads(cluster.file.read_text())
+            listed["nodes"].remove(cluster.node(name))
+            cluster.file.write_text(json.dumps(listed))
+            (cluster.dir / "config" / f"{name}.toml").unlink()
     if (sample / "secret").exists():  # A labelled folder belongs to the cluster that has this.
         shutil.copyfile(sample / "secret", cluster.dir / "credentials" / "secret")
     etcd(cluster, "deleterange", key=b"neap/", range_end=b"neap0")
     for key, value in json.loads((sample / "catalog.json").read_text()).items():
-        etcd(cluster, "put", key=key.encode(),
-             value=readdress(bytes.fromhex(value), cluster.node("host-0")["peer"]))
-    for file in (cluster.file, cluster.dir / "config" / "host-0.toml"):
+        host = cluster.node("host-1" if key.endswith("/host-1") else "host-0")
+        etcd(cluster, "put", key=key.encode(), value=readdress(bytes.fromhex(value), host["peer"]))
+    for file in (cluster.file, *cluster.dir.glob("config/host-*.toml")):
         file.write_text(re.sub(r"(first_format\W+)\d", rf"\g<1>{sample.name[0]}", file.read_text()))
 
 
@@ -154,13 +162,14 @@ def write_stages(cluster, backup):
 
 def make(sample):
     with tempfile.TemporaryDirectory() as folder, \
-            running_cluster(Path(folder), *ONE_HOST, "--workers", 1) as cluster:
+            running_cluster(Path(folder), "--hosts", 2, "--workers", 1) as cluster:
         backups = Path(folder) / "backups"  # The catalog notes where they were made.
         write_stages(cluster, backups / "backup")
         shutil.copytree(backups, sample)
-        cluster.terminate("host-0")  # Or a copy of its folder would wait for the original.
-        shutil.copytree(cluster.dir / "host-0", sample / "host",
-                        ignore=shutil.ignore_patterns("ballast*"))
+        cluster.kill("host")
+        for name, copy in FOLDERS.items():
+            shutil.copytree(cluster.dir / name, sample / copy,
+                            ignore=shutil.ignore_patterns("ballast*"))
         shutil.copyfile(cluster.dir / "credentials" / "secret", sample / "secret")
         catalog = {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex()
                    for item in etcd(cluster, "range", key=b"neap/", range_end=b"neap0")["kvs"]}

@@ -1,7 +1,6 @@
 """Collections after a salvage, and past a quota."""
 
 import os
-from pathlib import Path
 
 import pytest
 import redis
@@ -21,12 +20,12 @@ def succeeds(command, *args):
 
 
 def test_a_salvaged_hash_counts_the_fields_that_it_has_left(start_cluster):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--compression", "none")
+    cluster = start_cluster("--hosts", 2, "--compression", "none")
     fields = {f"field-{number:04}": os.urandom(100) for number in range(5000)}
     cluster.create("acme").hset("hash", mapping=fields)
     cluster.run("db", "purge", "acme", "--wait")
-    cluster.kill("host-0")
-    for file in Path(cluster.node("host-0")["dir"], "files").iterdir():
+    cluster.kill("host")
+    for file in cluster.dir.glob("host-*/files/*"):
         file.write_bytes(file.read_bytes().replace(fields["field-2500"], bytes(100)))
     cluster.up()
     cluster.run("db", "verify", "acme", check=False)

@@ -166,7 +166,7 @@ def test_floods_of_stuck_scripts_long_waits_and_endless_replies(bench):
 @pytest.mark.release_only
 def test_a_flood_of_jobs_on_large_values(start_cluster):
     """Small slices and a short interval stand in for a large tenant that catches up."""
-    bench = Bench(start_cluster("--hosts", 1, "--replicas", 1, "--memory", MEMORY, "--cache", CACHE,
+    bench = Bench(start_cluster("--hosts", 2, "--memory", MEMORY, "--cache", CACHE,
                                 "--slice-size", "32MiB", "--interval", "1h"))
     rng = random.Random(SEED)
     client = log_in(bench.cluster, "greedy")

@@ -1,6 +1,7 @@
 """What each version of the formats stored can still be read. stored.py describes the samples."""
 
 import csv
+import shutil
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 import stored
 from harness import refusal
 from harness import PASSWORD
+from tools.local_cluster import wait_until
 
 SAMPLES = sorted(Path(__file__).with_name("stored").iterdir())
 each_sample = pytest.mark.parametrize("sample", SAMPLES, ids=lambda sample: sample.name)
@@ -31,12 +33,14 @@ def check_text(cluster, database):
 
 @each_sample
 def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
-    cluster = start_cluster(*stored.ONE_HOST, "--workers", 0)
+    cluster = start_cluster("--hosts", 2, "--workers", 0)
     stored.install(sample, cluster)
     if sample.name[0] in "12":
         assert "neap upgrade --offline" in refusal("up", "--dir", cluster.dir, "--detach")
         cluster.run("upgrade", "--offline")
     cluster.up()
+    wait_until(lambda: all(one["state"] == "serving" and len(one["replicas"]) == 2
+                           for one in cluster.json("db", "list")))
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
     names = {"1": ["acme"], "2": ["acme", "text"]}.get(sample.name, ["acme", "kinds", "text"])
@@ -56,7 +60,14 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     cluster.up("--workers", 1)
     cluster.run("upgrade", "--finish")
     cluster.run("db", "purge", "acme", "--wait")
-    cluster.restart("host-0")
+    cluster.restart("host")
+    check_values(cluster, "acme", len(stored.STAGES))
+
+    # The second replica has it all.
+    cluster.kill("host-0")
+    shutil.rmtree(cluster.dir / "host-0")
+    cluster.up()
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
     check_values(cluster, "acme", len(stored.STAGES))
 
 

@@ -27,11 +27,24 @@ def plant(folder, name):
     return contents(folder)
 
 
+def stop_with_the_only_copy(cluster):
+    """Stops the hosts, and empties host-1, so that no peer makes up for what host-0 loses."""
+    cluster.kill("host")
+    for part in ("log", "checkpoints", "files"):
+        shutil.rmtree(cluster.dir / "host-1" / part)
+
+
+def what_host_0_has(cluster):
+    cluster.run("db", "accept-loss", "acme", "--on", "host-0", "--yes")
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    return cluster.redis("acme")
+
+
 def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster, tmp_path):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     cluster.create("acme").set("key", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     late = shutil.move(folder, folder.with_name("late"))
     cluster.up()
     assert "no longer finds its data folder" in cluster.run("doctor", check=False).stdout
@@ -46,16 +59,16 @@ def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster,
     assert sorted(contents(folder).values()) == before
 
     cluster.up()
-    assert cluster.redis("acme").get("key") == b"value"
+    assert what_host_0_has(cluster).get("key") == b"value"
     assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
 
 
 @pytest.mark.parametrize("in_place", [True, False])
 def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluster, in_place):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
+    cluster = start_cluster("--hosts", 2, "--workers", 0)
     cluster.create("acme").set("key", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     late = shutil.move(folder, folder.with_name("late"))
     cluster.up()
     busy = cluster.create("busy")
@@ -83,7 +96,7 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
     shutil.rmtree(folder)
     shutil.copytree(late, folder)
     cluster.run("up", "--dir", cluster.dir, "--detach", check=False)  # `busy` has gone for good.
-    assert cluster.redis("acme").get("key") == b"value"
+    assert what_host_0_has(cluster).get("key") == b"value"
 
 
 @pytest.mark.release_only
@@ -91,8 +104,9 @@ def test_files_that_are_copied_in_before_their_label_are_left_whole(start_cluste
                    strict=True, raises=AssertionError)
 def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
         start_cluster, tmp_path):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1, "--workers", 0)
+    cluster = start_cluster("--hosts", 2, "--workers", 0)
     client = cluster.create("acme")
+    cluster.run("db", "move", "acme", "--to", "host-0")
     shim, hold, held = tmp_path / "write.so", tmp_path / "hold", tmp_path / "held"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim,
                     Path(__file__).with_name("held_write.c")], check=True)
@@ -118,13 +132,13 @@ def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
 
 @pytest.mark.parametrize("late", ["log", "checkpoints"])
 def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_cluster, late):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     client = cluster.create("acme")
     client.set("flushed", "value")
     cluster.run("db", "purge", "acme", "--wait")
     client.set("logged", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     rest = shutil.move(folder / late, folder.with_name("rest"))
     arrived = {path: content for path, content in contents(folder).items()
                if path.parent.name in ("log", "checkpoints", "files")}
@@ -153,20 +167,20 @@ def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_clust
             path.unlink()
     assert arrived.items() <= contents(folder).items()
     cluster.up()
-    assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
+    assert what_host_0_has(cluster).mget("flushed", "logged") == [b"value", b"value"]
 
 
 def test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files(start_cluster):
     """Bug 20.43. The manual's steps 2 to 5 would ruin that log."""
     manual = (Path(__file__).parents[2] / "docs/disks.md").read_text()
     assert "`checkpoints-set-aside` has a file, the log was whole: go to step 6" in manual
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     client = cluster.create("acme")
     client.set("flushed", "value")
     cluster.run("db", "purge", "acme", "--wait")
     client.set("logged", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     rest = shutil.move(folder / "files", folder.with_name("rest"))
     cluster.up()
 
@@ -175,18 +189,18 @@ def test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files(start_clu
         path.rename(folder / "files" / path.name)
     assert not any(folder.glob("*-set-aside/*"))
     cluster.up()
-    assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
+    assert what_host_0_has(cluster).mget("flushed", "logged") == [b"value", b"value"]
 
 
 def test_a_folder_whose_labels_came_last_is_put_together_without_them(start_cluster, tmp_path):
     """Bug 22.63, and the manual's step 6."""
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     cluster.create("acme").set("key", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     late = [Path(shutil.move(label, tmp_path)) for label in list(folder.glob("label*"))]
     cluster.up()
-    assert cluster.redis("acme").get("key") == b"value"
+    assert what_host_0_has(cluster).get("key") == b"value"
 
     cluster.kill("host-0")
     for label in late:
@@ -194,8 +208,9 @@ def test_a_folder_whose_labels_came_last_is_put_together_without_them(start_clus
     assert "no longer finds its data folder" in cluster.log("host-0")
     for label in list(folder.glob("label*")):
         label.unlink()
+    stop_with_the_only_copy(cluster)
     cluster.up()
-    assert cluster.redis("acme").get("key") == b"value"
+    assert what_host_0_has(cluster).get("key") == b"value"
 
 
 def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster, monkeypatch):
@@ -205,13 +220,13 @@ def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster,
         stop("packaging/build-release has not built version 0.3")
     old, new = str(RELEASES / "0.3" / "neap"), harness.NEAP
     monkeypatch.setattr(harness, "NEAP", old)
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     client = cluster.create("acme")
     client.set("flushed", "value")
     cluster.run("db", "purge", "acme", "--wait")
     client.set("logged", "value")
     folder = Path(cluster.node("host-0")["dir"])
-    cluster.kill("host-0")
+    stop_with_the_only_copy(cluster)
     shutil.rmtree(folder / "checkpoints")
 
     def start(program):
@@ -232,7 +247,7 @@ def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster,
 
 
 def test_the_original_of_a_copied_folder_is_named_until_it_is_given_up(start_cluster):
-    cluster = start_cluster("--hosts", 1, "--replicas", 1)
+    cluster = start_cluster("--hosts", 2)
     cluster.create("acme").set("key", "value")
     folder = Path(cluster.node("host-0")["dir"])
     cluster.kill("host-0")

@@ -172,9 +172,21 @@ def test_sigterm_hands_over(cluster):
         assert json.loads(cluster.log(name).splitlines()[-1])["message"] == "stopped"
 
 
-def test_one_copy_when_asked_for_by_name(start_cluster):
-    client = start_cluster("--hosts", 1, "--replicas", 1).create("acme")
+def test_a_database_has_two_replicas_or_more(start_cluster):
+    cluster = start_cluster("--hosts", 2)
+    client = cluster.create("acme")
     assert client.incr("count") == 1
+    for command in (["up", "--dir", cluster.dir, "--detach"], ["cluster", "set"],
+                    ["db", "set", "acme"], ["db", "set", "--all"]):
+        done = cluster.run(*command, "--replicas", 1, check=False)
+        assert done.returncode == 2 and "replicas" in done.stderr
+
+    assert "too few" in cluster.run("db", "set", "acme", "--replicas", 3, check=False).stderr
+    cluster.up("--hosts", 3)
+    for replicas in (3, 2):
+        changed = cluster.json("db", "set", "acme", "--replicas", replicas)
+        assert len(changed["replicas"]) == replicas
+    assert client.incr("count") == 2
 
 
 def test_a_port_in_use_leaves_nothing_behind(tmp_path, port):
@@ -219,7 +231,9 @@ def test_memory_reaches_the_config_unrounded(start_cluster):
     (["--compression", "gzip"], "gzip"),
     (["--hots", "3"], "--hots"),
     (["--hosts", "0"], "--hosts"),
-    (["--hosts", "1"], "--replicas 1"),
+    (["--hosts", "1"], "--hosts 2"),
+    (["--hosts", "1", "--replicas", "1"], "two replicas"),
+    (["--replicas", "1"], "two replicas"),
     (["--replicas", "4"], "--replicas 4"),
     (["--memory", "10"], "--memory"),
     (["--port", "65530"], "--port"),

@@ -116,6 +116,28 @@ TEST_P(DamagedEdit, IsKeptIfItsFileOnlyFailsToBeReadAndOneBackupLacksIt) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
+// Version 0.5 would have acknowledged the write that follows it.
+TEST_P(DamagedEdit, IsKeptWithTheWritesAfterItByADatabaseThatHadOneReplica) {
+  Cluster cluster(3, GetParam());
+  sim::World& world = cluster.world();
+  const std::string path = LogAnEditWhoseFileHasOneCopy(cluster);
+  const replication::Store& store = cluster.replica(0).store();
+  Scope writing;
+  writing.Spawn([](Task<std::string> send) -> Task<> {
+    co_await send;
+  }(cluster.Send(0, {"SET", "later", "v"})));
+  world.RunFor(50ms);
+  ASSERT_TRUE(store.history().at(store.history().last().index).has_writes());
+  for (const std::size_t host : {0, 1, 2}) cluster.machine(host).LosePower();
+  for (const std::size_t host : {1, 2}) cluster.machine(host).disk().Restore({});
+  cluster.Change([](auto& record) { record.wanted = record.config.in_sync = {"host-0"}; });
+  cluster.machine(0).disk().FlipBit(path, 0);
+  world.Heal();
+  for (const std::size_t host : {0, 1, 2}) cluster.Start(host);
+  world.RunFor(kRecovery);
+  EXPECT_EQ(cluster.Do(0, {"GET", "later"}), "v");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DamagedEdit, testing::Range<std::uint64_t>(1, 6));
 
 }  // namespace

@@ -84,13 +84,15 @@ TEST_F(Doubles, ItIsNotErasedWithTheLastSoundCopyOfAFile) {
   const sim::Disk::Image earlier = disk(0).TakeImage();
   Want({"host-1", "host-2", "host-3"});
   disk(0).conditions().capacity_bytes /= 100;
-  Want({"host-0"});
+  Want({"host-0", "host-1"});
   cluster.machine(0).LosePower();
   disk(0).Restore(earlier);
   std::size_t spoiled = 0;
   for (const std::string& path : disk(1).Paths()) {
     if (!path.starts_with("files/")) continue;
-    for (std::size_t at = 100; at < 2000; ++at) disk(1).FlipBit(path, at, at % 8);
+    for (sim::Disk* const copy : {&disk(1), &cluster.machine(1).disk()}) {
+      for (std::size_t at = 100; at < 2000; ++at) copy->FlipBit(path, at, at % 8);
+    }
     ++spoiled;
   }
   ASSERT_GT(spoiled, 0);
@@ -103,11 +105,16 @@ TEST_F(Doubles, ItIsNotErasedWithTheLastSoundCopyOfAFile) {
 // As when an operator adds the folder that was missing to the one that stood in for it.
 TEST_F(Doubles, OneThatHasOnlyALaterRecordDoesNotOustTheData) {
   cluster.Fill(0, kKeys, "kept");
-  Want({"host-0"});
+  Want({"host-0", "host-1"});
+  cluster.machine(1).Kill();  // So that nothing fills the folder that stands in.
   Restart({1});
   cluster.Change([](catalog::Database& record) { record.pinned = false; });
   world.RunFor(1s);
   Restart({1, 0});
+  EXPECT_EQ(cluster.replica(0).context().folder, 1);
+  EXPECT_THAT(disk(0).Search("kept-"), Not(IsEmpty()));
+  cluster.Start(1);
+  ASSERT_TRUE(cluster.Settle());
   cluster.ExpectFilled(0, kKeys, "kept");
   EXPECT_THAT(cluster.Record().removed, IsEmpty());
 }

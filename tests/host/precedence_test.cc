@@ -5,6 +5,7 @@
 #include <list>
 
 #include "collections/tree.h"
+#include "tests/host/every_clock.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -527,11 +528,9 @@ TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& first = Block({"BLPOP", "q", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   Block({"BLPOP", "q", "0"});
   ASSERT_EQ(client_.Do({"RPUSH", "q", "a", "b"}), "2");
@@ -539,15 +538,12 @@ TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
 }
 
 TEST_F(ExpiredPush, OneThatStandsBehindSuchAClientGetsWhatOutlivesItsOwnStart) {
-  cluster_.Change([](catalog::Database& record) {
-    record.wanted = {"host-0"};
-    record.settings.interval = 168h;
-  });
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
   ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& first = Block({"BLPOP", "k", "0"});
   Block({"BLPOP", "other", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   Push({"RPUSH", "k", "a", "b"});
   Resume();
@@ -561,11 +557,9 @@ TEST_F(ExpiredPush, OneThatStandsBehindSuchAClientGetsWhatOutlivesItsOwnStart) {
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& waiter = Block({"BLPOP", "q", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   cluster_.machine(3).network().conditions().latency = {20ms, 20ms};
   ASSERT_EQ(client_.Do({"EVAL",

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "tests/host/every_clock.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -94,13 +95,11 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
     cluster_.Start(host, options);
     world_.RunFor(20s);
   }
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
   Tenant& subscriber = Subscribe("news");
   world_.RunFor(1s);
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   ASSERT_EQ(Publish("news", "missed"), "0");
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   EXPECT_EQ(subscriber.Receive(30s), "(closed)");
   Tenant& again = Subscribe("news");
   world_.RunFor(2min);
@@ -137,12 +136,10 @@ TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
 }
 
 TEST_P(NewSubscribers, OneIsClosedIfTheOnlyClockLeapt) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
   Tenant& subscriber = BeginToSubscribe();
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   ASSERT_EQ(Publish("news", "missed"), "0");
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   EXPECT_EQ(HeardAfterConfirmation(subscriber), "(closed)");
 }
 

@@ -1,6 +1,5 @@
 // A copy of a host's folder must not acknowledge a write while the original may still serve.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "catalog/layout.h"
 #include "tests/host/cluster.h"
@@ -10,9 +9,7 @@ namespace {
 
 using testing::AnyOf;
 using testing::Each;
-using testing::HasSubstr;
 using testing::Not;
-using testing::StartsWith;
 
 constexpr std::size_t kTwin = 3;
 
@@ -24,9 +21,13 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
     EXPECT_EQ(cluster.Do(0, {"SET", "key", "old"}), "OK");
   }
 
-  void KeepOneReplica() {
-    cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
+  void KeepTwoReplicas() {
+    cluster.Change([](catalog::Database& record) {
+      record.wanted = {"host-0", "host-1"};
+      record.pinned = true;
+    });
     ASSERT_TRUE(cluster.Settle());
+    cluster.machine(2).Kill();  // So that no third takes the place of either.
   }
   void ReadByLease() {
     Options options = cluster.OptionsOf(0);
@@ -62,19 +63,21 @@ class TwinLease : public testing::TestWithParam<std::uint64_t> {
   auto LastStart() {
     return world.consensus().List(catalog::layout::kStarts + copy.self.name).items.at(0).value;
   }
-  // As if it were a name, which now leads to the copy's machine. Returns the word for the original.
-  std::string GiveTheCopyItsAddress() {
+  // As if it were a name, which now leads to the copy's machine.
+  void GiveTheCopyItsAddress() {
     const std::string key = catalog::layout::kStarts + copy.self.name;
     catalog::Start start = catalog::layout::FromValue<catalog::Start>(key, *LastStart()).value();
     start.peer = copy.self.peer;
     world.consensus().Swap({key, LastStart()}, {{key, catalog::layout::ToValue(start)}});
-    return fmt::format("{}/{}", start.peer, start.number);
   }
-  void ExpectTheCopyToWait(std::size_t disk = 0) {
-    cluster.Start(kTwin, copy, {disk});
+  // The copy lacks the original's last write.
+  void ExpectTheCopyToTakeOverWithAllWrites() {
+    ASSERT_EQ(cluster.Do(0, {"SET", "since", "the copy"}), "OK");
+    cluster.Start(kTwin, copy);
     world.RunFor(1min);
-    EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-"));
-    EXPECT_THAT(cluster.Do(0, {"GET", "key"}), AnyOf("old", HasSubstr("waiting for the catalog")));
+    EXPECT_EQ(cluster.Do(kTwin, {"GET", "since"}), "the copy");
+    EXPECT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
+    EXPECT_NE(cluster.Do(0, {"GET", "key"}), "old");
   }
 
   Cluster cluster{4, GetParam()};
@@ -108,74 +111,43 @@ TEST_P(TwinLease, OneThatIsStartedASecondTimeWaitsOutTheLeaseOfTheOriginal) {
   EXPECT_NE(cluster.Do(0, {"GET", "key"}), "old");
 }
 
-TEST_P(TwinLease, OneOfAnOnlyReplicaWaitsUntilTheOriginalIsKnownToHaveStopped) {
-  KeepOneReplica();
+TEST_P(TwinLease, OneOfTwoReplicasTakesOverWithAllThatTheOriginalTook) {
+  KeepTwoReplicas();
   CutOffAndCopy();
-  cluster.Start(kTwin, copy);
-  world.RunFor(1min);
-  EXPECT_THAT(cluster.Do(kTwin, {"SET", "key", "new"}), StartsWith("-TRYAGAIN"));
-
-  cluster.machine(0).consensus().conditions().reachable = true;
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
-  world.Run(cluster.host(0).HandOver());
-  cluster.machine(0).Kill();
-  world.Heal();
-  world.RunFor(10s);
-  EXPECT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
+  ExpectTheCopyToTakeOverWithAllWrites();
 }
 
-TEST_P(TwinLease, AFirewallThatRefusesCallsIsNoProof) {
-  KeepOneReplica();
+TEST_P(TwinLease, SoItDoesAtTheOriginalsOwnAddress) {
+  KeepTwoReplicas();
   CutOffAndCopy();
-  for (const std::size_t from : {std::size_t{0}, kTwin}) cluster.machine(from).network().HealAll();
-  cluster.machine(0).network().conditions().refusing = true;
-  ExpectTheCopyToWait();
+  GiveTheCopyItsAddress();
+  ExpectTheCopyToTakeOverWithAllWrites();
 }
 
-TEST_P(TwinLease, NorIsTheOriginalsOwnAddress) {
-  KeepOneReplica();
-  CutOffAndCopy();
-  const std::string word = GiveTheCopyItsAddress();
-  copy.stopped_at = copy.self.peer;  // As left in a file after an earlier move.
-  ExpectTheCopyToWait();
-
-  cluster.machine(0).LosePower();
-  cluster.machine(kTwin).Kill();
-  copy.stopped_at = word;
-  cluster.Start(kTwin, copy);
-  world.RunFor(10s);
-  EXPECT_EQ(cluster.Do(kTwin, {"GET", "key"}), "old");
-}
-
-TEST_P(TwinLease, NorIsAStartOnAnEmptyFolderInBetween) {
-  KeepOneReplica();
+TEST_P(TwinLease, AndAfterAStartOnAnEmptyFolderInBetween) {
+  KeepTwoReplicas();
   const auto image = cluster.machine(0).disk().TakeImage();
+  ASSERT_EQ(cluster.Do(0, {"SET", "key", "later"}), "OK");
   CutOffAndCopy();
   cluster.Start(kTwin, copy, {1});
   world.RunFor(10s);
   cluster.machine(kTwin).Kill();
   cluster.machine(kTwin).disk(1).Restore(image);
-  ExpectTheCopyToWait(1);
+  cluster.Start(kTwin, copy, {1});
+  world.RunFor(1min);
+  EXPECT_EQ(cluster.Do(kTwin, {"GET", "key"}), "later");
 }
 
-TEST_P(TwinLease, NorIsACatalogThatHasForgottenTheOriginal) {
-  KeepOneReplica();
+TEST_P(TwinLease, AndIfTheCatalogHasForgottenTheOriginal) {
+  KeepTwoReplicas();
   CutOffAndCopy();
   const std::string key = catalog::layout::kStarts + copy.self.name;
   world.consensus().Swap({key, LastStart()}, {{key, {}}});
-  ExpectTheCopyToWait();
-}
-
-TEST_P(TwinLease, NorAreReplicasThatTheOriginalHasYetToHearOf) {
-  KeepOneReplica();
-  CutOffAndCopy();
-  cluster.CutOff(0);
-  cluster.Change([](catalog::Database& record) { record.wanted.emplace_back("host-1"); });
-  ExpectTheCopyToWait();
+  ExpectTheCopyToTakeOverWithAllWrites();
 }
 
 TEST_P(TwinLease, AHostThatStartsOnItsOwnFolderAgainNeedsNobodysWord) {
-  KeepOneReplica();
+  KeepTwoReplicas();
   for (const std::size_t disk : {0, 1, 0}) {  // The second is a bare mount point.
     cluster.machine(0).LosePower();
     cluster.Start(0, cluster.OptionsOf(0), {disk});
@@ -185,7 +157,7 @@ TEST_P(TwinLease, AHostThatStartsOnItsOwnFolderAgainNeedsNobodysWord) {
 }
 
 TEST_P(TwinLease, AnOriginalThatWakesAsksWhetherACloneOfItsMachineTookOver) {
-  KeepOneReplica();
+  KeepTwoReplicas();
   cluster.machine(0).runtime().Pause();
   cluster.machine(kTwin).disk().Restore(cluster.machine(0).disk().TakeImage());
   cluster.MakeCloneOf(kTwin, 0);
@@ -197,14 +169,14 @@ TEST_P(TwinLease, AnOriginalThatWakesAsksWhetherACloneOfItsMachineTookOver) {
 }
 
 TEST_P(TwinLease, AnOriginalThatIsCutOffServesNothingBesideAClone) {
-  KeepOneReplica();
+  KeepTwoReplicas();
   ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "old");
   CloneAndWrite();
   ExpectTheOriginalToServeNothing();
 }
 
 TEST_P(TwinLease, NorDoesOneWhoseClocksStoodStill) {
-  KeepOneReplica();
+  KeepTwoReplicas();
   ASSERT_EQ(cluster.Do(0, {"GET", "key"}), "old");
   cluster.machine(0).runtime().PauseWithClocks();
   CloneAndWrite();
@@ -212,50 +184,15 @@ TEST_P(TwinLease, NorDoesOneWhoseClocksStoodStill) {
 }
 
 TEST_P(TwinLease, ACloneWaitsOutTheLeaseOfAnOriginalThatReadsByOne) {
-  KeepOneReplica();
+  KeepTwoReplicas();
   ReadByLease();
-  copy.stopped_at = GiveTheCopyItsAddress();  // So that it does not seem to have moved.
+  GiveTheCopyItsAddress();  // So that it does not seem to have moved.
   CloneAndWrite();
   ExpectTheOriginalToServeNothing();
 }
 
-TEST_P(TwinLease, AnOnlyReplicaWaitsForTheCatalogAndLogsNothingMeanwhile) {
-  KeepOneReplica();
-  cluster.machine(0).consensus().conditions().reachable = false;
-  EXPECT_THAT(cluster.Do(0, {"GET", "key"}), HasSubstr("waiting for the catalog"));
-  EXPECT_THAT(cluster.Do(0, {"SET", "key", "new"}), StartsWith("-TRYAGAIN"));
-  cluster.machine(0).consensus().conditions().reachable = true;
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "old");
-}
-
-TEST_P(TwinLease, OrUntilAnOperatorSaysSo) {
-  KeepOneReplica();
-  cluster.machine(0).LosePower();
-  CutOffAndCopy();
-  copy.stopped_at = cluster.OptionsOf(0).self.peer;
-  cluster.Start(kTwin, copy);
-  world.RunFor(10s);
-  EXPECT_EQ(cluster.Do(kTwin, {"GET", "key"}), "old");
-}
-
-TEST_P(TwinLease, TheOriginalThenWaitsInItsTurnEvenOnceTheCopyHasStopped) {
-  KeepOneReplica();
-  cluster.machine(0).LosePower();
-  cluster.machine(kTwin).disk().Restore(cluster.machine(0).disk().TakeImage());
-  copy.stopped_at = cluster.OptionsOf(0).self.peer;
-  cluster.Start(kTwin, copy);
-  world.RunFor(500ms);
-  ASSERT_EQ(cluster.Do(kTwin, {"SET", "key", "new"}), "OK");
-  world.Run(cluster.host(kTwin).HandOver());
-  cluster.machine(kTwin).Kill();
-  cluster.Start(0);
-  world.RunFor(30s);
-  EXPECT_THAT(cluster.Do(0, {"GET", "key"}), StartsWith("-"));
-}
-
-TEST_P(TwinLease, AHostThatStoppedInOrderIsMovedWithNoWait) {
-  KeepOneReplica();
-  world.Run(cluster.host(0).HandOver());
+TEST_P(TwinLease, AHostThatLostPowerIsMovedWithNobodysWord) {
+  KeepTwoReplicas();
   cluster.machine(0).LosePower();
   CutOffAndCopy();
   cluster.Start(kTwin, copy);
@@ -265,11 +202,11 @@ TEST_P(TwinLease, AHostThatStoppedInOrderIsMovedWithNoWait) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TwinLease, testing::Range<std::uint64_t>(1, 6));
 
-// The machine of an only replica is cloned, and the original then takes a write.
+// The machine of one of two replicas is cloned, and the original then takes a write.
 class AnOldClone : public TwinLease {
  protected:
   void SetUp() override {
-    KeepOneReplica();
+    KeepTwoReplicas();
     world.RunFor(2s);
     cluster.machine(kTwin).disk().Restore(cluster.machine(0).disk().TakeImage());
     cluster.MakeCloneOf(kTwin, 0);
@@ -283,45 +220,24 @@ class AnOldClone : public TwinLease {
   }
 };
 
-TEST_P(AnOldClone, WaitsBesideAnOriginalThatItCannotReach) {
+TEST_P(AnOldClone, CatchesUpBesideAnOriginalThatItCannotReach) {
   sim::World::Cut(cluster.machine(0), cluster.machine(kTwin));
-  world.RunFor(300ms);
-  EXPECT_THAT(ReadFromTheClone(), StartsWith("-"));
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "later");
+  EXPECT_EQ(ReadFromTheClone(), "later");
 }
 
-TEST_P(AnOldClone, OrOneThatHasLostPowerAndThenComesBackByItself) {
-  world.RunFor(300ms);
+// Bug 23.110.
+TEST_P(AnOldClone, OrIfTheOriginalDiedRightAfterThatWrite) {
   cluster.machine(0).LosePower();
-  EXPECT_THAT(ReadFromTheClone(), StartsWith("-"));
-  cluster.Start(0);
-  world.RunFor(500ms);
-  EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "later");
+  EXPECT_EQ(ReadFromTheClone(), "later");
 }
 
-TEST_P(AnOldClone, OrOneThatStoppedInOrderUntilAnOperatorGivesThatUp) {
-  const std::uint64_t start = cluster.replicas(0).context().incarnation.own()->number;
-  world.Run(cluster.host(0).HandOver());
-  cluster.machine(0).LosePower();
-  EXPECT_THAT(ReadFromTheClone(), StartsWith("-"));
-  copy.stopped_at = fmt::format("{}/{}", copy.self.peer, start);
-  EXPECT_EQ(ReadFromTheClone(), "old");
-  copy.stopped_at.clear();
-  EXPECT_EQ(ReadFromTheClone(), "old");
-}
-
-TEST_P(AnOldClone, ShouldWaitThoughTheOriginalDiedRightAfterThatWrite) {
-  // It is cloned again just after a note, so that the next is not due.
-  const std::string key = catalog::layout::kLogEnds + copy.self.name;
-  world.RunFor(1s);
-  const auto noted = world.consensus().Get(key);
-  ASSERT_EQ(cluster.Do(0, {"SET", "key", "old"}), "OK");
-  ASSERT_TRUE(world.RunUntil([&] { return world.consensus().Get(key) != noted; }));
-  cluster.machine(kTwin).disk().Restore(cluster.machine(0).disk().TakeImage());
-  ASSERT_EQ(cluster.Do(0, {"SET", "key", "later"}), "OK");
-  cluster.machine(0).LosePower();
-  const std::string read = ReadFromTheClone();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read, "old") << "bug 23.110", "bug 23.110");
+TEST_P(AnOldClone, WaitsWhileTheOtherReplicaIsAway) {
+  for (const std::size_t host : {0, 1}) cluster.machine(host).LosePower();
+  cluster.Start(2);
+  EXPECT_THAT(ReadFromTheClone(), testing::StartsWith("-TRYAGAIN"));
+  cluster.Start(1);
+  world.RunFor(10s);
+  EXPECT_EQ(cluster.Do(kTwin, {"GET", "key"}), "later");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AnOldClone, testing::Range<std::uint64_t>(1, 4));

@@ -1,8 +1,9 @@
 """Reads from one host that has at least 25 times more data than memory, beside Kvrocks and fio.
 
 Each is filled with no limit, compacted, and started again in a memory cgroup with nothing cached.
-It has 8 cores, and the clients have 24 more. Every key is as likely as any other. Later versions
-are compared with journal/wide-mixed-cold.md, so the workload must stay as it is.
+It has 8 cores, and the clients have 24 more. They share 8 with Neap's backup, which confirms each
+read and reads nothing. Every key is as likely as any other. Later versions are compared with
+journal/wide-mixed-cold.md, so the workload must stay as it is.
 """
 
 import contextlib
@@ -16,7 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import cpu_seconds
-from .cores import CORES, compared, cores, for_each_tenant, labelled, neap, started_on
+from .cores import (CORES, compared, cores, for_each_tenant, give_each_its_own, labelled, neap,
+                    started_on)
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 from .load import Dataset, Ingredient, Load, load_on, running_load
 from .memory_group import evict, memory_group
@@ -95,18 +97,19 @@ def time_reads(setting: Setting, load: Load, data: Data, pid: int,
 def time_neap(setting: Setting, data: Data) -> Figures:
     progress("Neap")
     with memory_group(MEMORY_BYTES) as group, \
-            neap(setting, CORES, TENANTS, "--hosts", 1, "--replicas", 1, spread=True) as cluster, \
+            neap(setting, CORES, TENANTS, "--hosts", 2) as cluster, \
             started_on(cores(CORES, 3 * CORES)), load_on(setting, cluster, *CLIENTS) as load:
         fill(load, data)
         for_each_tenant(cluster, TENANTS, "purge", "--wait")
         figures = stored(setting, sum(one["bytes"] for one in cluster.json("db", "list")))
-        cluster.kill("host")
+        cluster.kill("host-0")
         evict(Path(cluster.node("host-0")["dir"]))
         # `neap up` wrote sizes that suit the machine. Without them, the host goes by its cgroup.
         config = cluster.dir / "config" / "host-0.toml"
         config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
         with started_on(cores(0, CORES)), group.entered():
             cluster.up()
+        give_each_its_own([host["pid"] for host in cluster.nodes("host")], CORES)
         cluster.wait_until_settled()
         return figures | time_reads(setting, load, data, cluster.node("host-0")["pid"])
 

@@ -70,12 +70,11 @@ def confirming(round_trip_s: float, replicas: int, setting: Setting) -> Figures:
             take("GETs", load, 0)
             take("GETs, pipeline 16", load, 0, 16)
             take("SETs", load, 1)
-        if replicas > 1:
-            other = [cluster.node("host-1")["client"]]
-            with running_load(setting, other, "--password", PASSWORD, *one,
-                              "--first-tenant", TENANTS + 1) as load:
-                load.take("fill")
-                take("one forwarded SET", load, 1)
+        other = [cluster.node("host-1")["client"]]
+        with running_load(setting, other, "--password", PASSWORD, *one,
+                          "--first-tenant", TENANTS + 1) as load:
+            load.take("fill")
+            take("one forwarded SET", load, 1)
     return figures
 
 
@@ -88,5 +87,5 @@ def case(round_trip_s: float, replicas: int, what: str) -> Case:
 CONFIRMING_CASES: dict[str, Case] = {
     "confirm-near": case(0, 3, "with the hosts on loopback"),
     "confirm-far": case(0.001, 3, "with a round trip of 1 ms between hosts"),
-    "confirm-alone": case(0, 1, "with one replica, which asks etcd"),
+    "confirm-pair": case(0, 2, "with two replicas, on loopback"),
 }
