@@ -31,6 +31,11 @@ def check_text(cluster, database):
     assert dict(zip(flat[::2], flat[1::2])) == stored.records()
 
 
+def wait_for_two_copies(cluster):
+    wait_until(lambda: all(one["state"] == "serving" and len(one["replicas"]) == 2
+                           for one in cluster.json("db", "list")))
+
+
 @each_sample
 def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     cluster = start_cluster("--hosts", 2, "--workers", 0)
@@ -39,8 +44,7 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
         assert "neap upgrade --offline" in refusal("up", "--dir", cluster.dir, "--detach")
         cluster.run("upgrade", "--offline")
     cluster.up()
-    wait_until(lambda: all(one["state"] == "serving" and len(one["replicas"]) == 2
-                           for one in cluster.json("db", "list")))
+    wait_for_two_copies(cluster)
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
     names = {"1": ["acme"], "2": ["acme", "text"]}.get(sample.name, ["acme", "kinds", "text"])
@@ -64,10 +68,11 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     check_values(cluster, "acme", len(stored.STAGES))
 
     # The second replica has it all.
+    wait_for_two_copies(cluster)
     cluster.kill("host-0")
     shutil.rmtree(cluster.dir / "host-0")
     cluster.up()
-    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    wait_for_two_copies(cluster)
     check_values(cluster, "acme", len(stored.STAGES))
 
 
