@@ -26,8 +26,14 @@ Task<Result<>> ReplaceFolders(io::Consensus& consensus, NodeName host,
                               std::optional<Folders> current, Folders next) {
   io::Consensus::Item guard{layout::kFolders + host, {}};
   if (current) guard.value = layout::ToValue(*current);
-  std::vector<io::Consensus::Item> writes{{guard.key, layout::ToValue(next)}};
-  NEAP_CO_LET(const auto swapped, co_await consensus.Swap(std::move(guard), std::move(writes)));
+  const std::vector<io::Consensus::Item> writes{{guard.key, layout::ToValue(next)}};
+  NEAP_CO_LET(auto swapped, co_await consensus.Swap(guard, writes));
+  // An early build stored it without its last field, and so as other bytes.
+  if (!swapped.applied && current && swapped.found &&
+      layout::FromValue<Folders>(guard.key, *swapped.found).value_or(Folders{}) == *current) {
+    guard.value = swapped.found;
+    NEAP_CO_LET(swapped, co_await consensus.Swap(guard, writes));
+  }
   if (swapped.applied) co_return {};
   co_return Fail(ErrorKind::kUnavailable, "the folders of {} were noted twice at once", host);
 }

@@ -16,6 +16,7 @@
 #include "host/images.h"
 #include "host/leaps.h"
 #include "host/missed_deadlines.h"
+#include "host/old_only_replicas.h"
 #include "host/stranding.h"
 #include "io/patience.h"
 #include "replication/handover_flush.h"
@@ -149,6 +150,7 @@ Task<Result<>> Host::Enlist() {
   NEAP_CO_TRY(co_await catalog::AwaitNotOld(runtime_, catalog_.consensus()));
   NEAP_CO_TRY(co_await enlistment_.Begin());
   co_await roll_call_.Call(listening_);
+  co_await DisqualifyOldOnlyReplicas(replicas_, listening_);
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
   co_await listening_.Get();

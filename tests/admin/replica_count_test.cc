@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "admin/settings.h"
+#include "admin/survivor.h"
 #include "admin/verify.h"
+#include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -119,6 +121,9 @@ TEST_F(ReplicaCount, IsSetForAllDatabases) {
 class StoredWithOneReplica : public ReplicaCount {
  protected:
   StoredWithOneReplica() {
+    old_copy = rig.machine(0).disk().TakeImage();
+    EXPECT_EQ(rig.Do(0, {"SET", "last", "value"}), "OK");
+    NoteTheLogsEnd();
     for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
     for (const std::size_t host : {1, 2}) rig.machine(host).disk().Restore({});
     rig.Change([](catalog::Database& record) {
@@ -133,11 +138,48 @@ class StoredWithOneReplica : public ReplicaCount {
     world.RunFor(30s);
   }
 
+  // As version 0.5 did.
+  void NoteTheLogsEnd() {
+    struct LogEnd {
+      DbId db{};
+      replication::Position committed;
+    };
+    const std::vector<LogEnd> ends{{Rig::kDb, rig.replica(0).store().history().last()}};
+    const std::string key = catalog::layout::kLogEnds + rig.machine(0).name();
+    world.consensus().Swap({key, {}}, {{key, catalog::layout::ToValue(ends)}});
+  }
+  void RestartOn(const sim::Disk::Image& folder) {
+    rig.machine(0).LosePower();
+    rig.machine(0).disk().Restore(folder);
+    rig.Start(0);
+    world.RunFor(10s);
+  }
   void StartTheOthers() {
     for (std::size_t host = 1; host < Rig::kHosts; ++host) rig.Start(host);
     world.RunFor(10s);
   }
+
+  sim::Disk::Image old_copy;
 };
+
+// Bug 26.70.
+TEST_F(StoredWithOneReplica, AnOldCopyOfItsFolderWaitsForTheNewer) {
+  const sim::Disk::Image newer = rig.machine(0).disk().TakeImage();
+  RestartOn(old_copy);
+  StartTheOthers();
+  EXPECT_THAT(rig.Do(0, {"GET", "last"}), StartsWith("-TRYAGAIN"));
+  RestartOn(newer);
+  EXPECT_EQ(rig.Do(0, {"GET", "last"}), "value");
+}
+
+TEST_F(StoredWithOneReplica, OrUntilItsLossIsAccepted) {
+  RestartOn(old_copy);
+  StartTheOthers();
+  rig.Must(AcceptLoss(rig.admin(), rig.Show("acme"), "host-0"));
+  RestartOn(rig.machine(0).disk().TakeImage());
+  EXPECT_EQ(rig.Do(0, {"GET", "last"}), "(nil)");
+  ExpectWhole();
+}
 
 TEST_F(StoredWithOneReplica, ServesNothingUntilItHasASecond) {
   const std::string why = "it needs a second host";

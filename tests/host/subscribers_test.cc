@@ -32,6 +32,13 @@ class Subscribers : public ::testing::Test {
     cluster_.machine(kForwarder).network().conditions().latency = {20ms, 30ms};
   }
 
+  void LeapAndPublish() {
+    SetEveryClocksError(cluster_, 4, 10min);
+    world_.RunFor(500ms);  // For the primary to hear the others' clocks.
+    ASSERT_EQ(Publish("news", "missed"), "0");
+    SetEveryClocksError(cluster_, 4, 0s);
+  }
+
   Cluster cluster_{4};
   sim::World& world_ = cluster_.world();
   sim::Machine& laptop_ = world_.AddMachine("laptop");
@@ -97,9 +104,7 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
   }
   Tenant& subscriber = Subscribe("news");
   world_.RunFor(1s);
-  SetEveryClocksError(cluster_, 4, 10min);
-  ASSERT_EQ(Publish("news", "missed"), "0");
-  SetEveryClocksError(cluster_, 4, 0s);
+  LeapAndPublish();
   EXPECT_EQ(subscriber.Receive(30s), "(closed)");
   Tenant& again = Subscribe("news");
   world_.RunFor(2min);
@@ -137,9 +142,9 @@ TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
 
 TEST_P(NewSubscribers, OneIsClosedIfTheOnlyClockLeapt) {
   Tenant& subscriber = BeginToSubscribe();
-  SetEveryClocksError(cluster_, 4, 10min);
-  ASSERT_EQ(Publish("news", "missed"), "0");
-  SetEveryClocksError(cluster_, 4, 0s);
+  cluster_.machine(kForwarder).runtime().Pause();  // So that it has yet to confirm.
+  LeapAndPublish();
+  cluster_.machine(kForwarder).runtime().Resume();
   EXPECT_EQ(HeardAfterConfirmation(subscriber), "(closed)");
 }
 
