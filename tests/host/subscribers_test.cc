@@ -34,7 +34,7 @@ class Subscribers : public ::testing::Test {
 
   void LeapAndPublish() {
     SetEveryClocksError(cluster_, 4, 10min);
-    world_.RunFor(500ms);  // For the primary to hear the others' clocks.
+    world_.RunFor(3s);  // Until the step is believed.
     ASSERT_EQ(Publish("news", "missed"), "0");
     SetEveryClocksError(cluster_, 4, 0s);
   }
