@@ -1,6 +1,7 @@
 # 12.64: a fast clock that stands still until it is right
 
-**Fixed where the clock stepped after a host had started in this boot, or a host hears another machine.** For the rest no fix is possible.
+**Fixed in a cluster of several machines, and on one if the clock stepped after a host had started in this boot.** For the rest no fix is possible, so it is a stated limit, and reports say "by this machine's clock".
+What this page says of lone replicas [went with them](../one-machine-or-several.md) in 0.6.
 
 The only clock is 15 s fast, a rewrite runs, and a key is deleted. The machine is then paused for 15 s with all of its clocks standing still.
 Its clock is now right, and no step was ever made. `purged_through` passes the delete, while the value is still on disk. The next rewrite or `db purge` removes it.
@@ -46,7 +47,8 @@ In the second run the delete was at `D - d`, so the claim is true only if `C <= 
 | --- | --- |
 | Say "unknown" | It would have to be said in the first run too: always, on one machine, for any database that deletes or overwrites. That breaks the promise that there is a figure, with no fault. |
 | Claim the rewrite before the last | That is a margin of one interval. |
-| Ask etcd, or a worker | On one machine they stand still too. With a replica on a second machine there is a second clock already. |
+| Ask etcd, or a worker | On one machine they stand still too. If they are on another, the cluster must have a host there. |
+| Count the hardware clock, or ask a time server | A paused virtual machine's may stand still too, and a cluster on loopback may have no network. Where either works, the machine's time service uses it already. |
 | Note the operator's clock at `db purge` | Periodic rewrites have no operator. |
 | Claim nothing past a delete that the log has after the rewrite | That holds already, by the clock that dated both. The delete's own date is 15 s too late, and nothing shows by how much. |
 
@@ -54,5 +56,7 @@ In the second run the delete was at `D - d`, so the claim is true only if `C <= 
 
 The claim is true by that machine's own clock, so it is wrong by no more than that clock was. `db purge --wait` still removes all that was deleted before it.
 
-**Tests.** `AFastClockThatStandsStillUntilItIsRight`, and `OneWrongClock.OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight` and `NorIfNoOtherMachineIsHeardUntilThen`.
+Once the cluster gains a second machine, those times are unknown, so no such claim is left without its label.
+
+**Tests.** `AFastClockThatStandsStillUntilItIsRight`, and `AFastClockOfSeveral`.
 The simulation has no cluster on one machine. `ShouldLeaveNoneIfItWasFastFromTheBoot` boots with a fast clock, and is expected to fail.

@@ -1,5 +1,7 @@
 # 22.100: with one replica, locks ended early after its clocks had stood still
 
+**Ended in 0.6** by [two replicas at least](../two-replicas-at-least.md), and [a second machine's clock for each reply](../one-machine-or-several.md). That also removed the fixes below, and that page names the tests.
+
 **Found by** [records of clients under faults](../checks-of-0.5.md), seeds 921111, 921121 and 921153, checked by a model that had not written the code.
 
 **How it showed.** A lock that was taken after the pause began by the slow clock. Once that was put right, or the database moved, the lock ended early by the length of the pause.

@@ -1,9 +1,13 @@
-# 24.81: several hosts on one machine ask no worker for the time (open)
+# 24.81: several hosts on one machine asked no worker for the time
 
-**Found by** a reading of the arbiter for [23.84](23.84-the-only-host-asked-no-worker.md). It has not been run, and has no test.
+**Found by** a reading of the arbiter for [23.84](23.84-the-only-host-asked-no-worker.md), and then shown on real processes.
 
-**How it would show.** Keys end early if that machine's clock is fast or has stood still, though a worker on another machine could show that.
+**How it showed.** Three hosts on one machine came back with its clock an hour fast. Their keys expired for good, though workers and etcd on three other machines had the right time.
 
-**Cause.** On one machine each host counts as a clock of its own, so they bear each other out (`HearsOneMachine`).
+**Cause.** On one machine each host counts as a clock of its own, so they bore each other out. Only hosts counted towards "one machine".
 
-**No fix was tried,** and one is possible. Counting them as one clock is not enough: only a host on another machine ends the doubt after a step, so a right step forward would refuse commands for good.
+**Fix.** [Workers and etcd count too](../one-machine-or-several.md), so such hosts have one clock between them, and commands that need the time get `TRYAGAIN`. `init` refuses the layout, and `upgrade --finish` asks for another host.
+
+Counting them as one clock had been thought not enough, since a right step forward would refuse commands for good. That is so, and it is why the layout is refused.
+
+**Tests.** `TheLastMachine` with the other hosts removed, `Machines`, `OldExpiries.AMixedLayoutServesOnButFinishesNoUpgrade`, and `test_init_refuses_hosts_on_one_machine_with_other_nodes_on_another`.

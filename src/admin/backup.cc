@@ -106,11 +106,6 @@ class Download {
     // The settings must be from after the format rose, and the files from before it rises again.
     if (format < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
     if (cluster_.runtime().format() != format) co_return NotYet("an upgrade has been finished");
-    if (image.clock && !catalog::OnOneMachine(cluster_.nodes())) {
-      // Other machines can vouch for a lone replica's clock, so a restore need not.
-      const Result<Instant> now = co_await CommonTime(cluster_, record.wanted);
-      if (now) host::Vouch(image, *now);
-    }
     std::vector<FileInfo> files;
     for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
     summary_.moment = image.TimeOfDay();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "admin/waiting.h"
+#include "catalog/machines.h"
 #include "clock/reading.h"
 #include "host/api.h"
 
@@ -17,7 +18,9 @@ constexpr std::size_t kAskedAtOnce = 5;
 class Leads {
  public:
   explicit Leads(Cluster& cluster)
-      : cluster_(cluster), one_machine_(catalog::OnOneMachine(cluster.nodes())) {
+      : cluster_(cluster),
+        one_machine_(catalog::WhollyOnOneMachine(cluster.nodes(), cluster.catalog().consensus(),
+                                                 cluster.runtime().format())) {
     if (one_machine_ && cluster.Names(catalog::Role::kHost).size() > 1) leads_[""] = 0s;
   }
 

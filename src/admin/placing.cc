@@ -12,6 +12,7 @@
 #include "admin/unread.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "catalog/machines.h"
 #include "control/placement.h"
 #include "control/registrar.h"
 #include "purge/holders.h"
@@ -55,6 +56,17 @@ Task<Result<>> CheckFits(Cluster& cluster, const Database& record, const NodeNam
                  FormatSize(view.primary()->bytes), record.name);
 }
 
+// A cluster that is mixed already may lose a host that was added by mistake.
+Result<> CheckClocksWithout(Cluster& cluster, const std::vector<NodeName>& leaving) {
+  std::map<NodeName, catalog::Node> nodes = cluster.nodes();
+  if (catalog::OnOneMachine(nodes)) return {};
+  for (const NodeName& name : leaving) nodes.erase(name);
+  const Result<> left = catalog::CheckNotMixed(nodes, cluster.catalog().consensus().Addresses());
+  if (left) return {};
+  return Fail(ErrorKind::kInvalid, "without {}, {}", fmt::join(leaving, " and "),
+              left.error().message);
+}
+
 Task<Result<>> CheckRoomWithout(Cluster& cluster, std::vector<NodeName> leaving,
                                 std::vector<catalog::Node> hosts) {
   std::size_t fresh = leaving.size();
@@ -84,7 +96,7 @@ Task<Result<>> CheckRoomWithout(Cluster& cluster, std::vector<NodeName> leaving,
   // A cluster that is still being put together may lose a host that was added by mistake.
   const std::size_t replicas = cluster.directory().settings().ReplicasOfNew();
   if (left < replicas && left + fresh >= replicas) co_return too_few("a new database", replicas);
-  co_return {};
+  co_return CheckClocksWithout(cluster, leaving);
 }
 
 // A lost catalog does not say what a host has, so one that can't be asked may have anything.

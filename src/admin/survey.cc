@@ -7,6 +7,7 @@
 #include "admin/missed_orders.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
+#include "catalog/machines.h"
 #include "catalog/whereabouts.h"
 #include "purge/elsewhere.h"
 
@@ -212,6 +213,9 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   survey.catalog_knows_every_node = cluster.directory_complete();
   survey.taken = cluster.runtime().WallTime();
   survey.own_certificate_ends = cluster.certificate_ends();
+  for (const auto& [name, node] : cluster.nodes()) {
+    if (node.role == Role::kWorker && node.draining) ++survey.stopped_workers;
+  }
   std::vector<Task<Result<>>> asking;
   if (survey.catalog) asking.push_back(AskCatalogMembers(cluster, survey));
   asking.push_back(
@@ -223,6 +227,8 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   for (const HostView& host : survey.hosts) {
     if (host.report) survey.format = std::max(survey.format, host.report->format);
   }
+  survey.on_one_machine =
+      catalog::WhollyOnOneMachine(cluster.nodes(), cluster.catalog().consensus(), survey.format);
   if (may_be_lost) {
     survey.catalog = (co_await FindLoss(cluster, survey, recalled)).map([&](std::string loss) {
       survey.loss = std::move(loss);

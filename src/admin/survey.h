@@ -50,8 +50,10 @@ struct Survey {
   std::optional<Instant> own_certificate_ends;  // The operator's.
   catalog::ClusterSettings settings;
   Format format = kNewestFormat;
+  bool on_one_machine = true;  // The whole cluster is: see catalog/machines.h.
   std::vector<HostView> hosts;
   std::vector<WorkerView> workers;
+  std::size_t stopped_workers = 0;  // Besides. They stopped in order, and were not removed.
   // By name. A dropped one is here while some host, even a removed one, still holds it.
   std::vector<DatabaseView> databases;
   // The rest of the catalog's records.

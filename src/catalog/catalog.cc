@@ -277,6 +277,16 @@ Task<Result<>> Catalog::Register(Node node) {
       });
 }
 
+Task<Result<std::map<NodeName, Node>>> Catalog::ListNodes() {
+  NEAP_CO_LET(const auto listing, co_await consensus_.List(layout::kNodes));
+  std::map<NodeName, Node> nodes;
+  for (const auto& [key, value] : listing.items) {
+    NEAP_CO_LET(const auto node, layout::FromValue<std::optional<Node>>(key, value.value_or("")));
+    if (Listed(node)) nodes.emplace(node->name, *node);
+  }
+  co_return nodes;
+}
+
 Task<Result<>> Catalog::PutBack(Node node) {
   const std::string key = layout::NodeKey(node.name);
   co_return co_await Edit<std::optional<Node>>(key, [&](auto& stored) -> Result<> {
@@ -322,11 +332,10 @@ Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
   while (true) {
     Item edition{layout::kEdition, {}};
     NEAP_CO_LET(edition.value, co_await consensus_.Get(edition.key));
-    NEAP_CO_LET(const auto listing, co_await consensus_.List(layout::kNodes));
+    NEAP_CO_LET(auto nodes, co_await ListNodes());
     std::vector<Node> hosts;
-    for (const auto& [key, value] : listing.items) {
-      NEAP_CO_LET(auto node, layout::FromValue<std::optional<Node>>(key, value.value_or("")));
-      if (Listed(node) && node->role == Role::kHost) hosts.push_back(std::move(*node));
+    for (auto& [each, node] : nodes) {
+      if (node.role == Role::kHost) hosts.push_back(std::move(node));
     }
     const auto host = std::ranges::find(hosts, name, &Node::name);
     if (host == hosts.end()) co_return NoSuchNode(name);

@@ -94,6 +94,8 @@ class Catalog {
   // has a later version. It first raises the cluster's format to this process's, which is how a new
   // catalog gets one.
   Task<Result<>> Register(Node node);
+  // Those that have not been removed.
+  Task<Result<std::map<NodeName, Node>>> ListNodes();
   // For a rebuild: stores what hosts recall, unless the catalog has that version or a later one.
   Task<Result<>> PutBack(Node node);
   Task<Result<>> PutBack(ClusterSettings settings);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/layout.h"
+#include "catalog/machines.h"
 #include "catalog/mirror.h"
 
 namespace neap::catalog {
@@ -25,7 +26,7 @@ Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeN
                 }}) {}
 
 Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks)
-    : runtime_(runtime), hooks_(std::move(hooks)) {
+    : runtime_(runtime), consensus_(consensus), hooks_(std::move(hooks)) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
                       {.list = hooks_.list,
                        .listing = [this] { controller_.clear(); },
@@ -48,6 +49,10 @@ Task<Result<>> Directory::Outgrown() {
 const Node* Directory::Find(const NodeName& name) const {
   const auto found = nodes_.find(name);
   return found == nodes_.end() ? nullptr : &found->second;
+}
+
+bool Directory::on_one_machine() const {
+  return WhollyOnOneMachine(nodes_, consensus_, runtime_.format());
 }
 
 const std::vector<Address>& Directory::workers() const {

@@ -56,6 +56,9 @@ class Directory {
   [[nodiscard]] bool Removed(const NodeName& name) const {
     return Knows(name) && !nodes_.contains(name);
   }
+  // Whether the whole cluster is: see machines.h. There is then no second clock to prefer, so each
+  // host's counts.
+  [[nodiscard]] bool on_one_machine() const;
   // The peer addresses of the workers, but for those that have stopped.
   [[nodiscard]] const std::vector<Address>& workers() const;
   [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
@@ -72,6 +75,7 @@ class Directory {
   Result<> Store(const std::string& key, const std::string& value);
 
   io::Runtime& runtime_;
+  const io::Consensus& consensus_;
   Hooks hooks_;
   std::uint64_t listings_ = 0;
   std::map<NodeName, Node> nodes_;

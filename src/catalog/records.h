@@ -192,7 +192,7 @@ struct Start {
 
 // Its address without the port. Nodes on one machine fail together.
 [[nodiscard]] std::string MachineOf(const Node& node);
-// Whether all of the hosts are. There is then no second clock to prefer, so each process's counts.
+// Whether all of the hosts are. See also machines.h.
 [[nodiscard]] bool OnOneMachine(const std::map<NodeName, Node>& nodes);
 
 struct ClusterSettings {

@@ -4,6 +4,9 @@
 // no workers. So a worker registers again whenever its watch is lost, unless it has been removed.
 //
 // One that stops marks itself as draining, so that no host asks it, and no command misses it.
+//
+// One that would make a cluster on one machine a mixed one waits for a host on a second: see
+// machines.h.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -24,6 +27,7 @@ class Registration {
   Task<> Withdraw();
 
  private:
+  Task<Result<>> Register();
   Task<> Keep(Directory& directory);
 
   io::Runtime& runtime_;

@@ -25,12 +25,12 @@ Mark Showing(Mark mark, Instant time) {
 DatabaseTime::DatabaseTime(Record record, Setback setback, Instant logged, Source source,
                            const Mark& own)
     : record_(record), setback_(setback), time_(logged) {
-  if (record_.mark && Unstepped(*record_.mark, own)) {
+  const bool one_machine = source == Source::kOneMachine;
+  if (one_machine && record_.mark && Unstepped(*record_.mark, own)) {
     followed_ = record_.mark;
-  } else if (record_.mark || (source != Source::kSeveralMachines && !record_.vouched)) {
+  } else if (record_.mark || (one_machine && !record_.vouched)) {
     // A clock that was fast, and a long stop, leave just what a right one and a short stop would.
-    if (time_ > Instant{}) Note(Setback::Unmeasured(time_));
-    record_.mark.reset();
+    Disbelieve();
   }
 }
 
@@ -50,12 +50,11 @@ void DatabaseTime::Advance(const Reading& clocks, Instant purge) {
 void DatabaseTime::Follow(const Look& look) {
   if (look.source == Source::kSeveralMachines) return;
   // A reckoning that overruns a step is no clock, and the setback covers it.
-  if (!followed_ || look.source == Source::kOneHost || time_ > setback_.until) {
+  if (!followed_ || time_ > setback_.until) {
     const Instant gone_by = std::min(time_ - setback_.offset, look.clocks.earliest);
     const std::optional<Instant> before = followed_ ? Unstepped(*followed_, look.own) : gone_by;
     followed_ = Showing(look.own, std::max(before.value_or(gone_by), gone_by));
   }
-  if (Vouch(look)) return;
   if (!record_.mark || Unstepped(*record_.mark, look.own) < followed_->time - kLeastGain) {
     record_.mark = followed_;
     record_.vouched = false;
@@ -63,6 +62,8 @@ void DatabaseTime::Follow(const Look& look) {
 }
 
 void DatabaseTime::Check(const Look& look) {
+  // That a second machine's clock agrees now does not show that the first was never fast.
+  if (followed_ && look.source == Source::kSeveralMachines) Disbelieve();
   if (followed_) CheckFollowed(look);
   // Nobody saw the step, so the clocks may have made up any part of it since.
   if (time_ > setback_.until && time_ - setback_.offset > look.clocks.latest + kSlack) {
@@ -75,24 +76,21 @@ void DatabaseTime::CheckFollowed(const Look& look) {
   const std::optional<Instant> unstepped = Unstepped(*followed_, look.own);
   NEAP_CHECK(unstepped);
   followed_ = Showing(look.own, *unstepped);
-  // On one machine, its own clock shows a small step sooner than the reckoning does.
-  const bool one_machine = look.source == Source::kOneMachine;
-  const Instant own = one_machine ? look.own.time : look.clocks.earliest;
+  // Its own clock shows a small step sooner than the reckoning does.
+  const Instant own = look.own.time;
   if (*unstepped > std::max(look.clocks.latest, own) + kLeastStep) {
     const Duration step = *unstepped - std::min(look.clocks.earliest, own);
     const Instant until = std::max(time_, *unstepped + setback_.offset);
-    Note({until + (one_machine ? Overrun(step) : Duration::zero()), step}, look.format);
+    Note({until + Overrun(step), step}, look.format);
     followed_->time -= step;  // Another may come before the clock has caught up.
     if (record_.mark) record_.mark = followed_;
   }
-  if (Vouch(look) && look.source == Source::kSeveralMachines) followed_.reset();
 }
 
-bool DatabaseTime::Vouch(const Look& look) {
-  if (!look.elsewhere || followed_->time > *look.elsewhere + kLeastStep) return false;
+void DatabaseTime::Disbelieve() {
+  if (time_ > Instant{}) Note(Setback::Unmeasured(time_));
   record_.mark.reset();
-  record_.vouched = true;
-  return true;
+  followed_.reset();
 }
 
 bool DatabaseTime::RunOn(const Reading& clocks) {

@@ -8,7 +8,8 @@
 // would come back. So after a step back it is held until those have been removed.
 //
 // A time that went by one machine's clock is believed only while a mark shows, within one boot,
-// how far that clock has been set back since. journal/one-clock.md has the reasons.
+// how far that clock has been set back since, and the cluster has no second. journal/one-clock.md
+// has the reasons.
 #pragma once
 
 #include <cstdint>
@@ -25,18 +26,13 @@ namespace neap::clock {
 inline constexpr Duration kLongestWait = 10s;
 
 // Whose clocks a database goes by.
-enum class Source : std::uint8_t {
-  kSeveralMachines,
-  kOneMachine,  // Those of several hosts on it.
-  kOneHost,
-};
+enum class Source : std::uint8_t { kSeveralMachines, kOneMachine };
 
 // What a primary can see of the clocks.
 struct Look {
   Source source{};
   Mark own;  // This host's clock. It is read first, so that a pause does not look like a step.
-  Reading clocks;                    // What the source makes the time.
-  std::optional<Instant> elsewhere;  // A time that another machine's clock has passed.
+  Reading clocks;  // What the source makes the time.
   Format format = kNewestFormat;
 };
 
@@ -77,8 +73,8 @@ class DatabaseTime {
 
  private:
   void CheckFollowed(const Look& look);
-  // Whether another machine's clock bears out the one that is followed.
-  bool Vouch(const Look& look);
+  // Nothing is known of the times so far.
+  void Disbelieve();
   void Note(Setback step, Format format = kNewestFormat);
 
   Record record_;

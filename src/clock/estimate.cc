@@ -21,10 +21,14 @@ std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Rea
 
 }  // namespace
 
-Reading Estimate::Hear(Uptime now, const Reading& own, std::span<const Reading> peers) {
+Reading Estimate::Hear(Uptime now, const Reading& own, std::span<const Reading> peers,
+                       Instant passed) {
   const Duration elapsed = now - std::exchange(reckoned_, now);
   earliest_ += AtLeast(elapsed);
-  if (peers.empty()) return {earliest_, std::max(earliest_, own.latest)};
+  if (peers.empty()) {
+    earliest_ = std::max(earliest_, passed);
+    return {earliest_, std::max(earliest_, own.latest)};
+  }
 
   // Two clocks outvote the reckoning.
   const auto behind = std::bind_front(&Estimate::Behind, this);

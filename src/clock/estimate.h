@@ -21,7 +21,8 @@ class Estimate {
   Estimate(Instant passed, Uptime now) : earliest_(passed), reckoned_(now) {}
 
   // The true time lies between the two that it returns. The first may fall, if two clocks do.
-  Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers);
+  // With no peers the first is its reckoning, or `passed` if that is later.
+  Reading Hear(Uptime now, const Reading& own, std::span<const Reading> peers, Instant passed);
   // Whether one clock has run ahead of the only other since the time was last known. Its owner may
   // have stepped, or the other's have stood still.
   [[nodiscard]] bool contested() const { return known_ && split_; }

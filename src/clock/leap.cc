@@ -20,17 +20,6 @@ bool SameSteps(std::span<const Leap> one, std::span<const Leap> other) {
   return std::ranges::equal(one, other, near, &Leap::length, &Leap::length);
 }
 
-void Leaps::NoteUnheard() {
-  for (Leap& leap : steps) leap.until = leap.until.value_or(Instant::max());
-}
-
-void Leaps::NoteAgreed() {
-  std::erase_if(steps, [](const Leap& leap) { return !leap.until; });
-  for (Leap& leap : steps) {
-    if (!leap.over()) leap.until = read;
-  }
-}
-
 bool Leaps::Note(Uptime now, Instant wall) {
   const Instant before = std::exchange(read, wall);
   Duration step = (wall - before) - (now - std::exchange(read_at, now));
@@ -39,7 +28,7 @@ bool Leaps::Note(Uptime now, Instant wall) {
     return true;
   }
   if (step > -kTolerance || steps.empty()) return false;
-  while (step < Duration::zero() && !steps.empty() && !steps.back().over()) {
+  while (step < Duration::zero() && !steps.empty()) {
     step = steps.back().length += step;
     if (step < kTolerance) steps.pop_back();
   }

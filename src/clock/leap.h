@@ -15,12 +15,9 @@ namespace neap::clock {
 struct Leap {
   static constexpr std::size_t kFieldsInV4 = 2;
 
-  [[nodiscard]] bool over() const { return until && *until < Instant::max(); }
-
   Instant from{};  // What it last read before.
   Duration length{};
-  // In a cluster of several machines, it counts only once the host has heard none of them. This is
-  // then what the clock read when one next agreed with it, or the greatest time if none has.
+  // It counts for no later time. Only version 0.5 sets this, for a database with one replica.
   std::optional<Instant> until;
 };
 
@@ -34,10 +31,6 @@ struct Leaps {
   // A step back undoes the latest, and is no credit against any to come. Returns whether `steps`
   // has changed.
   bool Note(Uptime now, Instant wall);
-  // The cluster has other machines, but none can be heard.
-  void NoteUnheard();
-  // Another machine's clock agrees with this one, as it was last read.
-  void NoteAgreed();
 
   Uptime read_at;
   Instant read{};

@@ -20,7 +20,6 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   const bool drifted =
       !doubted_ && boot_time < believed_ && believed_ - boot_time <= unread - AtLeast(unread);
   if (Agree(boot_time, believed_) || drifted || (same_step && now - doubted_->seen >= kDoubt)) {
-    if (!Agree(boot_time, believed_)) error_ += boot_time - believed_;
     believed_ = boot_time;
     doubted_.reset();
   } else if (!same_step) {
@@ -29,18 +28,6 @@ Reading OwnClock::Read(Uptime now, Instant wall) {
   }
   const auto [earliest, latest] = std::minmax(believed_, boot_time);
   return {earliest + now.time_since_epoch(), latest + now.time_since_epoch()};
-}
-
-void OwnClock::Compare(Uptime now, Instant wall, std::span<const Reading> others) {
-  const Instant own = Read(now, wall).earliest;
-  if (doubted_ || others.empty()) return;
-  const auto agrees = [own](const Reading& other) { return other.AgreesWith(own); };
-  if (std::ranges::any_of(others, agrees)) {
-    seconded_ = true;
-    error_ = {};
-  } else if (!seconded_) {
-    error_ = own - others.front().earliest;
-  }
 }
 
 }  // namespace neap::clock

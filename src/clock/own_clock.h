@@ -6,7 +6,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "clock/reading.h"
 
@@ -23,12 +22,6 @@ class OwnClock {
   // It can't know of a step that is undone between two calls, so call it with every heartbeat.
   Reading Read(Uptime now, Instant wall);
 
-  // Call it with the clocks of other machines, for as long as any can be read.
-  void Compare(Uptime now, Instant wall, std::span<const Reading> others);
-  // How far ahead it may be: by its steps since another clock last agreed with it, or if none ever
-  // has, by the one that contradicted it.
-  [[nodiscard]] Duration error() const { return error_; }
-
  private:
   struct Step {
     Instant boot_time;
@@ -38,8 +31,6 @@ class OwnClock {
   Instant believed_;  // What the clock read at boot. It changes only when the clock steps.
   Uptime read_;
   std::optional<Step> doubted_;
-  bool seconded_ = false;
-  Duration error_{};
 };
 
 }  // namespace neap::clock

@@ -13,9 +13,4 @@ bool BearsOut(const Sample& sample, const Premise& premise, const Moment& now) {
   return sample.clock.latest - passed <= premise.until;
 }
 
-Duration Lead(const Sample& sample, const Moment& now) {
-  if (sample.clock.earliest + (now.uptime - sample.answered) <= now.wall + kLeastStep) return {};
-  return sample.clock.latest + (now.uptime - sample.asked) - now.wall;
-}
-
 }  // namespace neap::clock

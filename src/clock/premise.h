@@ -29,7 +29,5 @@ struct Sample {
 
 // The sample must have been asked for after the request came. One that was read late may not.
 [[nodiscard]] bool BearsOut(const Sample& sample, const Premise& premise, const Moment& now);
-// How far that clock may be ahead of this host's, if it surely is. Otherwise zero.
-[[nodiscard]] Duration Lead(const Sample& sample, const Moment& now);
 
 }  // namespace neap::clock

@@ -12,7 +12,7 @@ namespace neap::clock {
 struct Record {
   // If they go by one machine's clock: none of them is later than that, run on from here.
   std::optional<Mark> mark;
-  bool vouched = false;  // Or else another machine's clock has agreed with that one.
+  bool vouched = false;  // Or else they are known to have gone by several machines'.
   // After a step back: keys that end by this time of day have expired, though it has yet to come.
   Instant expired_through{};
 

@@ -93,7 +93,7 @@ Task<> CommonTime::Release() {
 // One for each other machine, up to a few.
 std::vector<NodeName> CommonTime::Choose(std::vector<NodeName> hosts) const {
   const catalog::Directory& directory = context_.directory;
-  const bool one_machine = catalog::OnOneMachine(directory.nodes());
+  const bool one_machine = directory.on_one_machine();
   std::set<std::string> clocks;
   const auto is_new = [&](const NodeName& host) {
     const catalog::Node* node = directory.Find(host);

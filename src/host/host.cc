@@ -321,14 +321,11 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
-  const std::string source_machine = MachineOf(*primary);
   NEAP_CO_LET(CopiedImage copy,
               co_await CopyImage(
                   runtime_, network_, FilesOf(record.id), {primary->peer, primary->name}, source.id,
                   record.id, std::min(source.settings.interval, record.settings.interval),
                   [&] { return MatchSource(catalog_, record, source.id, runtime_.format()); }));
-  const catalog::Node* const own = directory_.Find(options_.self.name);
-  if (own != nullptr && MachineOf(*own) != source_machine) Vouch(copy.image, copy.exported);
   co_return SeedOf(std::move(copy.image), std::move(copy.files), runtime_.format());
 }
 

@@ -9,14 +9,10 @@ void Stamp(Image& image, const clock::DatabaseTime& time, const clock::Mark& own
   image.manifest.schedule.setback = time.setback();
   Instant& held = image.manifest.clock.expired_through;
   held = std::max(held, time.record().expired_through);
-  if (!time.followed() || time.record().vouched) return;
+  if (!time.followed()) return;
   image.clock = own;
   image.clock->time = clock::Unstepped(*time.followed(), own).value_or(image.time);
   if (format < Format::kV4) image.clock->unadjusted = {};
-}
-
-void Vouch(Image& image, Instant elsewhere) {
-  if (image.clock && image.clock->time <= elsewhere + clock::kLeastStep) image.clock.reset();
 }
 
 replication::Seed SeedOf(Image image, std::vector<files::FileRef> files, Format format) {

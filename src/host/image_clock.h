@@ -12,10 +12,6 @@ namespace neap::host {
 // Gives an image the setback and the clock that go with its times.
 void Stamp(Image& image, const clock::DatabaseTime& time, const clock::Mark& own, Format format);
 
-// Another machine's clock read `elsewhere` after the image was stamped. If that bears out the
-// image's clock, nothing need check it again.
-void Vouch(Image& image, Instant elsewhere);
-
 // The copy's first primary checks its clock, as if the database had been its own.
 [[nodiscard]] replication::Seed SeedOf(Image image, std::vector<files::FileRef> files,
                                        Format format);

@@ -139,7 +139,6 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
     const auto channel = rpc::Channel::Dial(runtime, network, primary, nullptr);
     NEAP_CO_TRY(co_await channel->Greeted(2s));
     NEAP_CO_LET(copy.image, co_await channel->Call(Export{from}, kExportLimit));
-    copy.exported = runtime.WallTime();
     Borrower borrower(*channel, copy.image);
     NEAP_CO_TRY(co_await vet());
     std::set<FileId> earlier;

@@ -18,7 +18,6 @@ inline constexpr std::string_view kSourceDropped = ", has been dropped";
 struct CopiedImage {
   Image image;
   std::vector<files::FileRef> files;
-  Instant exported{};  // When the image came, by this host's clock.
 };
 
 // Copies the files of `manifest` that `store` lacks, from the store at the other end of `channel`.

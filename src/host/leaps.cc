@@ -45,23 +45,6 @@ void SkipToLastEntry(clock::Leaps& leaps, replication::Replicas& replicas) {
   leaps.read_at += watched;
 }
 
-// A lone replica goes by this host's clock while it hears no other machine's.
-void CompareWithNeighbours(const replication::Context& context) {
-  clock::Leaps leaps = context.links.NoteLeaps();
-  const replication::Neighbours& neighbours = context.commons.neighbours;
-  replication::Witnesses heard(context.links, leaps.read_at);
-  for (const auto& link : neighbours.links()) heard.Hear(*link);
-  const auto agrees = [&](const clock::Reading& other) {
-    return leaps.read <= other.earliest + clock::kLeastStep;
-  };
-  if (std::ranges::any_of(heard.clocks(), agrees)) leaps.NoteAgreed();
-  if (context.runtime.format() >= Format::kV5 && heard.clocks().empty() &&
-      !neighbours.links().empty() && !neighbours.Awaited(context.commons.arbiter)) {
-    leaps.NoteUnheard();
-  }
-  context.links.ResumeLeaps(std::move(leaps));
-}
-
 // Whether the machine's clock has been set back, so that the file would hide a step forward. If
 // other hosts' are ahead of it, no database goes by this one, and that step will only put it right.
 bool SetBackSince(const clock::Leaps& stored, replication::Links& links) {
@@ -102,11 +85,9 @@ Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   bool may_have_part = read.back() || read.back().error().kind != ErrorKind::kNotFound;
   const Uptime links_up = context.runtime.Now() + clock::kDoubt;
   while (true) {
-    if (!links.one_machine()) CompareWithNeighbours(context);
     clock::Leaps leaps = links.NoteLeaps();
     // With no steps, the file is what shows one that comes while the host is stopped.
-    const bool counts =
-        links.one_machine() || stored || (!leaps.steps.empty() && leaps.steps.front().until);
+    const bool counts = links.one_machine() || stored;
     const bool outdated = !stored || Encode(stored->steps) != Encode(leaps.steps) ||
                           (leaps.read_at >= links_up && SetBackSince(*stored, links));
     if (counts && outdated) {

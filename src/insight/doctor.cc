@@ -122,6 +122,21 @@ void CheckClocks(const Survey& survey, Findings& findings) {
                "keys early.");
 }
 
+void CheckSecondClock(const Survey& survey, const Health& health, Findings& findings) {
+  if (survey.on_one_machine || health.serving() == 0) return;
+  std::map<std::string, std::vector<NodeName>> machines;
+  for (const HostView& host : survey.hosts) {
+    if (host.report) machines[MachineOf(host.node)].push_back(host.node.name);
+  }
+  if (machines.size() != 1) return;
+  const auto& [machine, hosts] = *machines.begin();
+  findings.push_back({Severity::kProblem, "machines",
+                      fmt::format("Only hosts on {} answer, so commands that need the time get "
+                                  "TRYAGAIN: it takes a second machine's clock.",
+                                  machine),
+                      "Start a host on another machine.", hosts});
+}
+
 void CheckSyncs(const Survey& survey, Findings& findings) {
   Suspects slow;
   for (const auto& [node, report, exchange, reach] : survey.hosts) {
@@ -409,6 +424,7 @@ std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
   Findings findings;
   CheckReach(survey, health, findings);
   CheckClocks(survey, findings);
+  CheckSecondClock(survey, health, findings);
   CheckSyncs(survey, findings);
   CheckFitness(survey, findings);
   CheckFolders(survey, findings);

@@ -91,6 +91,8 @@ class Consensus {
   // Whether this process refuses every Swap for now. See kRebuiltKey.
   [[nodiscard]] virtual bool frozen() const { return false; }
 
+  // Of the members, as this process was told them.
+  [[nodiscard]] virtual std::vector<std::string> Addresses() const { return {}; }
   // Asks each by itself.
   virtual Task<std::vector<Member>> Members() { co_return {}; }
   // Of those that answer within the limit.

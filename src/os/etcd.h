@@ -35,6 +35,7 @@ class Etcd final : public io::Consensus {
                     std::function<void(const Item&)> changed) override;
 
   void CheckWatches() override { gateway_.CheckStreams(); }
+  [[nodiscard]] std::vector<std::string> Addresses() const override;
   Task<std::vector<Member>> Members() override;
   Task<std::vector<MemberClock>> ReadClocks(Duration limit) override;
   [[nodiscard]] bool frozen() const override { return gateway_.frozen(); }

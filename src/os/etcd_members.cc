@@ -34,6 +34,12 @@ Task<std::vector<Etcd::Member>> Etcd::Members() {
   return WhenAll(std::move(members));
 }
 
+std::vector<std::string> Etcd::Addresses() const {
+  std::vector<std::string> addresses;
+  for (const Endpoint& endpoint : gateway_.endpoints()) addresses.push_back(endpoint.address);
+  return addresses;
+}
+
 Task<std::vector<Etcd::MemberClock>> Etcd::ReadClocks(Duration limit) {
   std::vector<Task<Result<Instant>>> asked;
   while (asked.size() < gateway_.endpoints().size()) {

@@ -19,7 +19,10 @@ Confirmations::~Confirmations() {
 }
 
 std::optional<Beat> Confirmations::Mark() const {
-  if (context_.reads_by_lease && followers_.Leased(context_.runtime.Now())) return std::nullopt;
+  if (context_.reads_by_lease && followers_.Leased(context_.runtime.Now()) &&
+      context_.links.HearsAnotherClock()) {
+    return std::nullopt;
+  }
   return context_.commons.last_beat + 1;
 }
 
@@ -33,12 +36,13 @@ Confirmations::Votes Confirmations::Poll(Beat mark, const clock::Premise& premis
   if (premise.until == Instant::max()) return {};
   const clock::Moment now = ReadClocks(context_.runtime);
   const Witnesses others = followers_.OtherClocks(now.uptime);
-  // Its own clock is enough only while the replicas that confirmed it are all on its machine.
-  if (others.links().empty() && (!Answered(mark) || !followers_.Present())) {
-    return {.lacking = 1, .link_awaited = true};
+  if (others.links().empty()) {
+    return {.lacking = 1,
+            .link_awaited =
+                !Answered(mark) || !followers_.Present() || context_.links.ExpectsAnotherClock()};
   }
   const Arbiter& arbiter = context_.commons.arbiter;
-  Votes votes{.lacking = others.links().empty() ? 1 : 2};
+  Votes votes{.lacking = 2};
   const Instant came = premise.came.wall;
   if (arbiter.CorrectOwn({came, came}).latest <= premise.until) --votes.lacking;
   for (Link* const link : others.links()) {

@@ -27,7 +27,7 @@ class Confirmations final : Confirmer::Listener {
   ~Confirmations();
 
   // Stands for this moment, in the calls below. It changes nothing, so a desk may call it. Absent
-  // if reads are by lease, and one holds.
+  // if reads are by lease, one holds, and a second clock is heard.
   [[nodiscard]] std::optional<Beat> Mark() const;
 
   void Ask(Beat mark);

@@ -81,16 +81,10 @@ Witnesses Followers::OtherClocks(Uptime now) const {
 clock::Reading Followers::Hear(clock::Estimate& estimate, clock::OwnClock& own) const {
   const Arbiter& arbiter = context_.commons.arbiter;
   const Uptime now = context_.runtime.Now();
-  const Instant wall = context_.runtime.WallTime();
-  const clock::Reading reading = arbiter.CorrectOwn(own.Read(now, wall));
+  const clock::Reading reading = arbiter.CorrectOwn(own.Read(now, context_.runtime.WallTime()));
   const auto heard = [](const Follower& follower) { return follower.link().channel() != nullptr; };
-  if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {});
-  const Witnesses witnesses = OtherClocks(now);
-  if (!witnesses.clocks().empty()) return estimate.Hear(now, reading, witnesses.clocks());
-  // Left on one machine, it has that one's clock, and what that would read without its error.
-  const Duration error = arbiter.own() != nullptr ? Duration::zero() : own.error();
-  const clock::Reading other{reading.earliest - error, reading.latest - error};
-  return estimate.Hear(now, reading, {&other, 1});
+  if (std::ranges::none_of(followers_, heard)) return estimate.Hear(now, reading, {}, {});
+  return estimate.Hear(now, reading, OtherClocks(now).clocks(), arbiter.passed());
 }
 
 // Its link may stay up though its folder has stuck, and its answer never come.

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/rare.h"
-#include "replication/witnesses.h"
 
 namespace neap::replication {
 namespace {
@@ -159,19 +158,22 @@ void Links::Tick() {
   timer_.Set(links_.empty() ? kIdleTick : kTick, [this] { Tick(); });
 }
 
+bool Links::HearsAnotherClock() const {
+  return std::ranges::any_of(links_, [this](const auto& named) {
+    return named.second->up_ && !SharesOurClock(*named.second);
+  });
+}
+
 void Links::CompareClocks() {
   const Uptime now = runtime_.Now();
   const Instant wall = runtime_.WallTime();
-  Witnesses witnesses(*this, now);
-  witnesses.Complete();
-  clock_.Compare(now, wall, witnesses.clocks());
+  if (HearsAnotherClock()) clock_heard_tick_ = ticks_;
   const auto differs = [&](const auto& named) {
     const clock::Reading other = named.second->Clock(now);
     return named.second->up_ &&
            (wall + clock::kLeastStep < other.earliest || wall - clock::kLeastStep > other.latest);
   };
-  const bool unchecked = !links_.empty() && abs(clock_.error()) > clock::kLeastStep;
-  if (unchecked || std::ranges::any_of(links_, differs)) LinkToOtherMachines();
+  if (std::ranges::any_of(links_, differs)) LinkToOtherMachines();
 }
 
 // A step forward counts at once, and a step back once it is believed.
@@ -195,7 +197,7 @@ void Links::LinkToOtherMachines() {
 
 void Links::Locate() {
   if (const catalog::Node* self = directory_.Find(self_)) machine_ = MachineOf(*self);
-  one_machine_ = catalog::OnOneMachine(directory_.nodes());
+  one_machine_ = directory_.on_one_machine();
 }
 
 void Links::Tend(const NodeName& peer, Link& link) {

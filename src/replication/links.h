@@ -157,8 +157,14 @@ class Links {
   [[nodiscard]] Signal& leaps_changed() { return leaps_changed_; }
   // Goes on from what an earlier start of the host noted, in the same boot.
   void ResumeLeaps(clock::Leaps leaps) { leaps_ = std::move(leaps); }
-  // Whether every host of the cluster is on one.
+  // Whether the whole cluster is on one.
   [[nodiscard]] bool one_machine() const { return one_machine_; }
+  // Whether a link is up to a host with another clock.
+  [[nodiscard]] bool HearsAnotherClock() const;
+  // Or one was a moment ago, or has had no time to come up.
+  [[nodiscard]] bool ExpectsAnotherClock() const {
+    return ticks_ - clock_heard_tick_ < kClockAwaited / kTick || HearsAnotherClock();
+  }
   // Of links that are up. See witnesses.h.
   [[nodiscard]] bool ShareAClock(const Link& one, const Link& other) const {
     return &one == &other || (!one_machine_ && one.machine_ == other.machine_);
@@ -193,7 +199,8 @@ class Links {
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
   std::map<const rpc::Channel*, Link*> by_channel_;
-  std::uint64_t ticks_ = 0;
+  std::int64_t ticks_ = 0;
+  std::int64_t clock_heard_tick_ = 0;
   io::Timer timer_;
 };
 

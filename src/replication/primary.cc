@@ -111,6 +111,11 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
 
     if (!timely) timely = co_await time.AskClocks();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+    if (!timely && !context_.links.ExpectsAnotherClock()) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "it needs the time, and its primary, {}, hears no host on another machine",
+                     context_.self);
+    }
     if (!timely) {
       // It may have met a key that had expired, or begun a life too early.
       Rare<"replication: the clocks did not bear out a request's time">();

@@ -42,8 +42,7 @@ clock::Mark OwnMark(const Services& services) {
 }
 
 clock::Source SourceOf(const catalog::Directory& directory) {
-  return catalog::OnOneMachine(directory.nodes()) ? clock::Source::kOneMachine
-                                                  : clock::Source::kSeveralMachines;
+  return directory.on_one_machine() ? clock::Source::kOneMachine : clock::Source::kSeveralMachines;
 }
 
 PrimaryClock::PrimaryClock(Context& context, Store& store, const Followers& followers,
@@ -137,12 +136,6 @@ clock::Look PrimaryClock::Look() const {
                    .own = OwnMark(context_),
                    .format = context_.runtime.format()};
   look.clocks = Peek();
-  if (catalog::OnOneMachine(context_.directory.nodes())) return look;
-  Witnesses witnesses(context_.links, context_.runtime.Now());
-  witnesses.Complete();
-  for (const clock::Reading& other : witnesses.clocks()) {
-    look.elsewhere = std::max(look.elsewhere.value_or(other.earliest), other.earliest);
-  }
   return look;
 }
 
@@ -178,7 +171,7 @@ bool PrimaryClock::JustGrewVague() {
   for (const Follower& follower : followers_) {
     if (follower.required) usual = std::max(usual, follower.link().lease());
   }
-  if (time_->Lag(Peek()) <= usual - clock::kLeeway) {
+  if (time_->Lag(Peek()) <= usual - clock::kLeeway || !context_.links.HearsAnotherClock()) {
     vague_since_.reset();
     return false;
   }

@@ -101,6 +101,10 @@ static_assert(kFirstProbation < kLongestProbation && kLongestProbation < kForgiv
 
 // A client's request ends within this, which is less than stock clients wait before they resend.
 inline constexpr Duration kRequestLimit = 4s;
+// One that needs a second machine's clock waits only if that has been unheard for less than this,
+// as in a restart.
+inline constexpr Duration kClockAwaited = 3s;
+static_assert(kClockAwaited < kRequestLimit);
 // A handover waits this long for the writes in flight. Any new write would have waited for them
 // too.
 inline constexpr Duration kDrainLimit = 2s;

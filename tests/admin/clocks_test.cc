@@ -28,15 +28,20 @@ TEST_F(OneWrongClock, NorByABackupOnItsMachine) {
 
 TEST_F(OneWrongClock, NorWhenOnlyItsMachineIsLeft) {
   PutABackupBesideThePrimary();
-  ASSERT_EQ(rig.Do(0, {"SET", "other", "v"}), "OK");
-  rig.machine(2).Kill();
-  rig.world().RunFor(10s);
   ASSERT_EQ(rig.Do(0, {"SET", "brief", "v", "EX", "100"}), "OK");
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
+  rig.machine(2).Kill();
   rig.world().RunFor(99s + 800ms);
-  EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "v");
+  EXPECT_THAT(rig.Do(0, {"GET", "brief"}), HasSubstr("TRYAGAIN"));
   rig.world().RunFor(400ms);
   EXPECT_EQ(rig.Do(0, {"GET", "brief"}), "(nil)");
-  ExpectAKeyToOutlastAFastClock();
+  for (const Duration error : {24h, 0h}) {
+    SetError(error);
+    rig.world().RunFor(10s);
+    EXPECT_THAT(rig.Do(0, {"GET", "k"}), HasSubstr("TRYAGAIN"));
+  }
+  rig.Start(2);
+  EXPECT_EQ(DoSoon({"GET", "k"}), "v");
 }
 
 TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {
@@ -50,6 +55,7 @@ TEST_F(OneWrongClock, NorByAPrimaryThatTookOverAfterItHadStepped) {
   rig.world().RunFor(10s);
   EXPECT_THAT(rig.Do(0, {"GET", "k"}), testing::AnyOf("v", HasSubstr("TRYAGAIN")));
   SetError(0s);
+  rig.Start(2);
   rig.world().RunFor(10s);
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "v");
 }
@@ -60,10 +66,9 @@ TEST_F(OneWrongClock, ThatHasGoneLeavesNoMoreDoubtThanItsError) {
   rig.machine(0).Kill();
   rig.Start(0);
   rig.world().RunFor(2min);
+  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "610"}), "OK");
   rig.machine(2).Kill();
-  rig.world().RunFor(10min);
-  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "10"}), "OK");
-  rig.world().RunFor(13s);
+  rig.world().RunFor(613s);
   EXPECT_EQ(rig.Do(0, {"GET", "k"}), "(nil)");
 }
 
@@ -160,9 +165,10 @@ TEST_F(OneWrongClock, NorDoesAPrimaryThatIsSlightlyAheadSpareTheLatestDeletion) 
   EXPECT_THAT(rig.Search("a-doomed-name"), IsEmpty());
 }
 
-TEST_F(OneWrongClock, ThatWasALoneReplicasBeforeItsFirstFlushStopsNoPeriodicPurge) {
+TEST_F(OneWrongClock, ThatWasTheOnlyOneBeforeTheFirstFlushStopsNoPeriodicPurge) {
   KeepTheOnlyClock();
   SetError(1h);
+  rig.world().RunFor(3s);  // Until the step is believed.
   ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
   SetError(0s);
   rig.Must(rig.admin().Call("host-0", host::Scour{Rig::kDb}, 1min));
@@ -171,20 +177,17 @@ TEST_F(OneWrongClock, ThatWasALoneReplicasBeforeItsFirstFlushStopsNoPeriodicPurg
   EXPECT_GT(rig.Report(0).engines.rewrite_output_bytes, before);
 }
 
-TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfALoneReplicaThatIsAway) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
-  rig.world().RunFor(30s);
+TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfADatabaseThatIsAway) {
   Rest();
   DeleteASecret();
-  rig.machine(0).Kill();
-  EXPECT_FALSE(rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)));
-  rig.Start(0);
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).Kill();
+  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  for (const std::size_t host : {0, 1, 2}) rig.Start(host);
   rig.world().RunFor(20s);
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(OneWrongClock, ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase) {
+TEST_F(OneWrongClock, ThatIsTheOnlyOneAndWrongForAMomentDoesNothingToAnIdleDatabase) {
   KeepTheOnlyClock();
   Rest();
   ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "3600"}), "OK");
@@ -199,7 +202,7 @@ TEST_F(OneWrongClock, ThatIsALoneReplicasForAMomentDoesNothingToAnIdleDatabase) 
 }
 
 TEST_F(OneWrongClock, ThatAllHostsShareLeavesNoFalseClaim) {
-  for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
+  PutAllOnOneMachine();
   Rest();
   SetError(5min);
   rig.world().RunFor(10s);
@@ -218,76 +221,66 @@ TEST_F(OneWrongClock, ThatAllHostsShareLeavesNoFalseClaim) {
   EXPECT_EQ(rig.Show("acme").PurgedThrough(), claimed);
 }
 
-TEST_F(OneWrongClock, OfALoneReplicaLeavesNoFalseClaimIfItStandsStillUntilItIsRight) {
-  KeepOneReplica();
-  Rest();
+// It is that of hosts 0 and 1. Host 2 is on another machine.
+class AFastClockOfSeveral : public OneWrongClock {
+ protected:
+  AFastClockOfSeveral() {
+    PutABackupBesideThePrimary();
+    Rest();
+  }
+  void Restart() {
+    for (const std::size_t host : {0, 1}) RestartInTheSameBoot(host);
+    rig.world().RunFor(20s);
+  }
+  void ExpectNoFalseClaimAfterAStandstill(bool alone) {
+    ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
+    Purge();
+    ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
+    const Instant deleted = rig.world().WallTime();
+    for (const std::size_t host : {0, 1})
+      rig.machine(host).runtime().PauseWithClocks(/*wall_too=*/true);
+    rig.world().RunFor(15s);
+    for (const std::size_t host : {0, 1}) rig.machine(host).runtime().Resume();
+    SetError(0s);
+    rig.world().RunFor(30s);
+    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    if (alone) rig.Start(2);
+    rig.world().RunFor(30s);
+    ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
+    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    const Instant asked = rig.world().WallTime();
+    rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+    EXPECT_GE(rig.Show("acme").PurgedThrough(), asked - 100ms);
+  }
+
+ private:
+  void Purge() {
+    const auto before = engine::PurgedThrough(rig.replica(0).store().history().manifest());
+    std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+    rig.world().RunFor(3s);
+    ASSERT_GT(engine::PurgedThrough(rig.replica(0).store().history().manifest()), before);
+  }
+};
+
+TEST_F(AFastClockOfSeveral, LeavesNoFalseClaimIfItStandsStillUntilItIsRight) {
   SetError(15s);
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(10s);
-  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
-  const Instant deleted = rig.world().WallTime();
-  rig.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
-  rig.world().RunFor(15s);
-  rig.machine(0).runtime().Resume();
-  SetError(0s);
-  rig.world().RunFor(30s);
-  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  Restart();
+  ExpectNoFalseClaimAfterAStandstill(/*alone=*/false);
 }
 
-// Nor for a mark of the clock, so not even a start in the same boot can check it.
-TEST_F(OneWrongClock, NorIfNoOtherMachineIsHeardUntilThen) {
-  KeepOneReplica();
-  Rest();
-  for (std::size_t host = 1; host < Rig::kHosts; ++host) rig.machine(host).Kill();
-  rig.world().RunFor(10s);
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(10s);
+TEST_F(AFastClockOfSeveral, NorIfNoOtherMachineIsHeardUntilThen) {
+  rig.machine(2).Kill();
+  Restart();
   SetError(15s);
   rig.world().RunFor(10s);
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(10s);
-  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
-  const Instant deleted = rig.world().WallTime();
-  rig.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
-  rig.world().RunFor(15s);
-  rig.machine(0).runtime().Resume();
-  SetError(0s);
-  rig.world().RunFor(30s);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
-  rig.Start(1);
-  rig.world().RunFor(30s);
-  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
-  const Instant asked = rig.world().WallTime();
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  EXPECT_GE(rig.Show("acme").PurgedThrough(), asked);
+  ExpectNoFalseClaimAfterAStandstill(/*alone=*/true);
 }
 
-TEST_F(OneWrongClock, NorIfItSteppedWhileThatHostWasStopped) {
-  KeepOneReplica();
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(10s);
-  Rest();
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+TEST_F(AFastClockOfSeveral, NorIfItSteppedWhileItsHostsWereStopped) {
+  KillAll();
   SetError(15s);
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(20s);
-  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
-  const Instant deleted = rig.world().WallTime();
-  rig.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
-  rig.world().RunFor(15s);
-  rig.machine(0).runtime().Resume();
-  SetError(0s);
-  rig.world().RunFor(30s);
-  ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  Restart();
+  ExpectNoFalseClaimAfterAStandstill(/*alone=*/true);
 }
 
 TEST_F(OneWrongClock, LeavesNoHalfWrittenListOfItsSteps) {
@@ -303,20 +296,16 @@ TEST_F(OneWrongClock, LeavesNoHalfWrittenListOfItsSteps) {
 }
 
 TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknown) {
-  RestartInTheSameBoot(0);
-  ASSERT_TRUE(rig.Settle());
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    rig.machine(host).runtime().set_format(Format::kV3);
-  }
-  KeepTheOnlyClock();
+  KeepTheOnlyClock(Format::kV3);
   SetError(1min);
+  rig.world().RunFor(3s);
   Rest();
   DeleteASecret();
   ASSERT_EQ(rig.replica(0).store().history().manifest().clock, clock::Record{});
-  rig.machine(0).Kill();
+  KillAll();
   SetError(0s);
   rig.world().RunFor(2min);
-  RestartInTheSameBoot(0);
+  StartAll();
   rig.world().RunFor(10s);
   EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
 }
@@ -324,8 +313,6 @@ TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknow
 // An idle database's time follows the clock only once it is used.
 TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteByIt) {
   KeepTheOnlyClock();
-  RestartInTheSameBoot(0);
-  rig.world().RunFor(30s);
   Rest();
   ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value"}), "OK");
   rig.world().RunFor(10s);
@@ -334,10 +321,10 @@ TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteB
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   ASSERT_EQ(rig.Do(0, {"DEL", "secret"}), "1");
   const Instant deleted = rig.world().WallTime();
-  rig.machine(0).Kill();
+  KillAll();
   SetError(0s);
   rig.world().RunFor(6min);
-  RestartInTheSameBoot(0);
+  StartAll();
   rig.world().RunFor(10s);
   ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
@@ -359,7 +346,7 @@ TEST_F(OneWrongClock, AnEarlierRequestThatIsAheadHoldsUpNoPurgeInAFailover) {
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(OneWrongClock, ThatWasALoneReplicasKeepsExpiriesExactOnceItIsRight) {
+TEST_F(OneWrongClock, ThatWasTheOnlyOneKeepsExpiriesExactOnceItIsRight) {
   KeepTheOnlyClock();
   Rest();
   HaveAFastMoment();
@@ -385,8 +372,7 @@ TEST_F(OneWrongClock, RevivesNoKeyWhileThereIsNoWorkerToRemoveIt) {
     rig.world().RunFor(5s);
     EXPECT_THAT(rig.Do(0, {"SET", "lock", "v", "EX", "1"}), HasSubstr("TRYAGAIN"));
     ExpectOldKeysAsTheyWere();
-    rig.machine(0).Kill();
-    rig.Start(0);
+    StartAllAfterAReboot();
   }
   rig.worker().runtime().Resume();
   rig.world().RunFor(20s);
@@ -405,10 +391,7 @@ TEST_F(OneWrongClock, MayHaveMadeABackupFromBeforeFormat3) {
   EXPECT_EQ(rig.Show("back").PurgedThrough(), purge::kUnknown);
 }
 
-TEST_F(OneWrongClock, IsNotSuspectedInALoneReplicasBackupIfOtherMachinesAgreed) {
-  rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(rig.Settle());
-  rig.world().RunFor(30s);
+TEST_F(OneWrongClock, IsNotSuspectedInABackupFromSeveralMachines) {
   const Instant began = rig.world().WallTime();
   Rest();
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));

@@ -131,6 +131,25 @@ TEST_F(OldExpiries, AClusterThatBeganAtFormat3IsNotAskedNorAreItsBackups) {
   rig.Must(RestoreAsBack());
 }
 
+TEST_F(OldExpiries, AMixedLayoutServesOnButFinishesNoUpgrade) {
+  for (std::size_t host = 1; host < Rig::kHosts; ++host) {
+    rig.machine(host).Kill();
+    host::Options options = rig.OptionsOf(host);
+    options.self.peer = fmt::format("host-0:{}", 10 + host);
+    rig.Start(host, options);
+    world.RunFor(20s);
+  }
+  EXPECT_EQ(Do({"SET", "lock", "v", "EX", "5"}), "OK");
+  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
+              HasSubstr("add a host on a second machine, such as etcd or worker"));
+  EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(Format::kV3));
+  rig.machine(4).Kill();
+  rig.Start(4);
+  world.RunFor(20s);
+  Finish();
+  EXPECT_EQ(Do({"SET", "lock", "v", "EX", "5"}), "OK");
+}
+
 TEST_F(OldExpiries, FinishingAsksAboutADatabaseFromBeforeTheLastUpgradeAndItsCopies) {
   MarkUpgraded();
   world.RunFor(1s);

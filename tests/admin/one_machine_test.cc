@@ -1,4 +1,4 @@
-// All of a cluster's hosts are on one machine, whose clock is set or stands still.
+// A whole cluster is on one machine, whose clock is set or stands still.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -17,7 +17,7 @@ using ::testing::IsEmpty;
 class SharedClock : public OneWrongClock {
  protected:
   SharedClock() {
-    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
+    PutAllOnOneMachine();
     Rest();
     SetError(5min);
     rig.world().RunFor(10s);
@@ -101,24 +101,8 @@ TEST_F(SharedClock, ClaimsNothingFalseJustAfterItsStep) {
 class OneMachine : public OneWrongClock {
  protected:
   OneMachine() {
-    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
-    ShareTheBootClock();
-    RestartAll();
+    KeepTheOnlyClock();
     Rest();
-  }
-  // Each simulated machine has its own, so the others' drift until they read as host 0's.
-  void ShareTheBootClock() {
-    constexpr Duration kLength = 1000s;
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-      rig.machine(host).Kill();
-      const Duration behind = rig.machine(0).runtime().Now() - rig.machine(host).runtime().Now();
-      rig.machine(host).runtime().SetDrift(ToSeconds(behind) / ToSeconds(kLength));
-    }
-    rig.world().RunFor(kLength);
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().SetDrift(0);
-  }
-  void KillAll() {
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
   }
   void Reboot() {
     for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
@@ -127,7 +111,7 @@ class OneMachine : public OneWrongClock {
     RestartAll();
   }
   void RestartAll() {
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+    StartAll();
     rig.world().RunFor(1min);
   }
   // The database is then idle for longer than the error.
@@ -297,6 +281,21 @@ TEST_F(OneMachine, KeepsExpiriesExactOnceAFastClockIsRight) {
   ExpectIdle();
 }
 
+TEST_F(OneMachine, RefusesFewCommandsWhenItsClockIsSetBack) {
+  for (const Duration step : {-30s, -3600s}) {
+    SetError(rig.machine(0).runtime().WallTime() - rig.world().WallTime() + step);
+    const Duration began = rig.world().elapsed();
+    Duration last_refused{};
+    for (int i = 0; rig.world().elapsed() < began + 40s; ++i, rig.world().RunFor(50ms)) {
+      ASSERT_EQ(rig.Do(0, {"SET", "plain", "v"}), "OK");
+      if (rig.Do(0, {"SET", fmt::format("lock-{}", i), "v", "EX", "2"}) != "OK") {
+        last_refused = rig.world().elapsed() - began;
+      }
+    }
+    EXPECT_LT(last_refused / 1ms, 4000);
+  }
+}
+
 // Its backups have in memory what a primary keeps once it has been deposed and its edit cut off.
 TEST_F(OneMachine, RevivesNoKeyByAnOffsetThatWasNeverLogged) {
   HaveAFastMoment();
@@ -397,6 +396,21 @@ TEST_F(AFastClockThatStandsStillUntilItIsRight, ShouldLeaveNoneIfItWasFastFromTh
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 12.64", "bug 12.64");
 }
 
+TEST_F(AFastClockThatStandsStillUntilItIsRight, ButLeavesNoneOnceThereIsASecondMachine) {
+  KillAll();
+  SetError(15s);
+  Reboot();
+  std::ignore = ClaimIsTrue();
+  EXPECT_TRUE(rig.Show("acme").on_one_machine);
+  rig.machine(4).Kill();
+  rig.Start(4);
+  rig.world().RunFor(5s);
+  EXPECT_FALSE(rig.Show("acme").on_one_machine);
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+  ExpectExactLives();
+  ExpectAPurgeToEndTheDoubt();
+}
+
 TEST_F(OneMachine, NeitherTakesAClaimBackNorIsLateForAStepForward) {
   DeleteAfterARewrite(0s);
   const Instant shown = rig.Show("acme").PurgedThrough();
@@ -461,7 +475,7 @@ TEST_F(OneMachine, ButRestoresOneThatItCanCheck) {
   EXPECT_GT(rig.Show("back").PurgedThrough(), deleted_ - 10s);
 }
 
-// The only clock steps at random, among restarts, reboots and purges. Odd seeds have one replica.
+// The only clock steps at random, among restarts, reboots and purges. Odd seeds have two replicas.
 class AWanderingClock : public OneMachine, public ::testing::WithParamInterface<std::uint64_t> {
  protected:
   void Write(int round) {
@@ -480,7 +494,7 @@ class AWanderingClock : public OneMachine, public ::testing::WithParamInterface<
     rig.world().RunFor(random_.Between(3s, 20s));
     if (!stop) return;
     boot_ += random_.Below(2);
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+    StartAll();
     rig.world().RunFor(15s);
   }
   void ExpectNoKeyBack() {
@@ -497,7 +511,11 @@ class AWanderingClock : public OneMachine, public ::testing::WithParamInterface<
 };
 
 TEST_P(AWanderingClock, LeavesNoWrongAnswerOnceItIsRight) {
-  if (GetParam() % 2 == 1) KeepOneReplica();
+  if (GetParam() % 2 == 1) {
+    rig.Change([](catalog::Database& record) { record.wanted = {"host-0", "host-1"}; });
+    ASSERT_TRUE(rig.Settle());
+    rig.world().RunFor(30s);
+  }
   const std::string end = MillisecondsIn(48h);
   ASSERT_EQ(rig.Do(0, {"SET", "lasting", "v", "PXAT", end}), "OK");
   constexpr std::array<Duration, 7> kErrors = {700ms, 3s, 15s, 5min, 24h, -3s, -1h};

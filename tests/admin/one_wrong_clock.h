@@ -100,17 +100,50 @@ class OneWrongClock : public ::testing::Test {
     EXPECT_NEAR(std::stod(rig.Do(0, {"PTTL", "lasting"})),
                 std::stod(lasting_end_) - std::stod(MillisecondsIn(0s)), 200);
   }
-  void KeepOneReplica() {
-    rig.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-    ASSERT_TRUE(rig.Settle());
-    rig.world().RunFor(30s);
+  void PutHostsBesideThePrimary(std::size_t count = Rig::kHosts - 1) {
+    for (std::size_t host = 1; host <= count; ++host) PutBesideThePrimary(host);
   }
-  // One replica, and no host on another machine to outvote its clock.
-  void KeepTheOnlyClock() {
-    const std::vector<sim::Machine*> sharing = beside_;
-    for (std::size_t host = 1; host < Rig::kHosts; ++host) PutBesideThePrimary(host);
-    beside_ = sharing;
-    KeepOneReplica();
+  void PutTheRestBesideThePrimary() {
+    rig.world().consensus().SetOwnClock(false);
+    rig.MoveWorker("host-0:9");
+    rig.world().RunFor(5s);
+  }
+  void PutAllOnOneMachine() {
+    PutHostsBesideThePrimary();
+    PutTheRestBesideThePrimary();
+  }
+  void KillAll() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+  }
+  // Of a cluster on one machine.
+  void StartAll() {
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) RestartInTheSameBoot(host);
+  }
+  // Each simulated machine has its own, so the others' drift until they read as host 0's.
+  void ShareTheBootClock() {
+    constexpr Duration kLength = 1000s;
+    KillAll();
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      const Duration behind = rig.machine(0).runtime().Now() - rig.machine(host).runtime().Now();
+      rig.machine(host).runtime().SetDrift(ToSeconds(behind) / ToSeconds(kLength));
+    }
+    rig.world().RunFor(kLength);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().SetDrift(0);
+  }
+  // One machine, in one boot. A host keeps to that format until it restarts.
+  void KeepTheOnlyClock(Format format = kNewestFormat) {
+    PutHostsBesideThePrimary();
+    ShareTheBootClock();
+    StartAll();
+    rig.world().RunFor(1min);
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      rig.machine(host).runtime().set_format(format);
+    }
+    PutTheRestBesideThePrimary();
+  }
+  void StartAllAfterAReboot() {
+    ++boot_;
+    StartAll();
   }
   void ExpectIdle() {
     rig.world().RunFor(20s);

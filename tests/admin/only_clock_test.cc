@@ -1,4 +1,4 @@
-// A lone replica's clock is set back, with no host on another machine to outvote it.
+// The clock of a cluster on one machine is set back.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
-// The database has one replica, whose clock was once five minutes fast.
+// The clock was once five minutes fast.
 class TheOnlyClock : public OneWrongClock {
  protected:
   void SetUp() override {
@@ -25,9 +25,10 @@ class TheOnlyClock : public OneWrongClock {
     deleted_ = rig.world().WallTime();
   }
   void PurgeByAFastClock() {
-    KeepTheOnlyClock();
+    KeepTheOnlyClock(format_);
     Rest();
     SetError(5min);
+    rig.world().RunFor(3s);  // Until the step is believed.
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   }
@@ -35,6 +36,7 @@ class TheOnlyClock : public OneWrongClock {
     return rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
   }
 
+  Format format_ = kNewestFormat;
   Instant deleted_;
 };
 
@@ -46,17 +48,19 @@ TEST_F(TheOnlyClock, SparesNoDeletionFromAPurge) {
   ExpectIdle();
 }
 
-TEST_F(TheOnlyClock, NorFromOneThatIsAskedForWhileItsHostRestarts) {
-  rig.machine(0).Kill();
-  rig.desk().runtime().After(1s, [this] { rig.Start(0); });
+TEST_F(TheOnlyClock, NorFromOneThatIsAskedForWhileItsHostsRestart) {
+  KillAll();
+  rig.desk().runtime().After(1s, [this] { StartAllAfterAReboot(); });
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
-TEST_F(TheOnlyClock, NorFromOneThatIsOnlyRecordedWhileItsHostIsAway) {
-  rig.machine(0).Kill();
+TEST_F(TheOnlyClock, NorFromOneThatIsOnlyRecordedWhileItsHostsAreAway) {
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    if (Holds(rig.Record(), rig.machine(host).name())) rig.machine(host).Kill();
+  }
   std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(20s);
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
   ExpectIdle();
@@ -65,15 +69,16 @@ TEST_F(TheOnlyClock, NorFromOneThatIsOnlyRecordedWhileItsHostIsAway) {
 TEST_F(TheOnlyClock, KeepsNoSliceDueAfterPurgesOfNothingAndARestart) {
   ASSERT_EQ(rig.Do(0, {"FLUSHDB"}), "OK");
   for (int i = 0; i < 4; ++i) rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  rig.machine(0).Kill();
-  rig.Start(0);
+  KillAll();
+  StartAllAfterAReboot();
   rig.world().RunFor(5s);
   rig.Fill(0, 20, "value");
   ExpectIdle();
 }
 
 TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
-  rig.machine(0).runtime().SetClockError(5min);
+  SetError(5min);
+  rig.desk().runtime().SetClockError(0s);
   rig.world().RunFor(10s);
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
 }
@@ -81,11 +86,7 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
 // Format 3 has no room for an offset, so the database's time waits.
 class TheOnlyClockAtFormat3 : public TheOnlyClock {
  protected:
-  TheOnlyClockAtFormat3() {
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-      rig.machine(host).runtime().set_format(Format::kV3);
-    }
-  }
+  TheOnlyClockAtFormat3() { format_ = Format::kV3; }
 };
 
 TEST_F(TheOnlyClockAtFormat3, RefusesALifeThatItCouldNotKeep) {
@@ -123,9 +124,9 @@ TEST_F(TheOnlyClock, ClaimsNothingFalseAfterwards) {
   EXPECT_TRUE(Sound());
   EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_ - 10s);
   EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
-  rig.machine(0).Kill();
+  KillAll();
   EXPECT_TRUE(Sound());
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(10s);
   EXPECT_TRUE(Sound());
 
@@ -134,7 +135,7 @@ TEST_F(TheOnlyClock, ClaimsNothingFalseAfterwards) {
 }
 
 TEST_F(TheOnlyClock, NorDoesItsFigureInTheCatalog) {
-  rig.machine(0).Kill();
+  KillAll();
   rig.world().RunFor(6min);
   EXPECT_TRUE(Sound());
 }
@@ -161,21 +162,21 @@ TEST_F(TheOnlyClock, HoldsUpNoPurgeThatEndsAfterItHasCaughtUp) {
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
-// Its host is stopped while the clock is set back. The secret was deleted after the last rewrite.
+// Its hosts are stopped while the clock is set back. The secret was deleted after the last rewrite.
 class TheOnlyClockUnseen : public TheOnlyClock {
  protected:
   void SetUp() override {
     PurgeByAFastClock();
     DeleteASecret();
     deleted_ = rig.world().WallTime();
-    rig.machine(0).Kill();
+    KillAll();
     SetError(0s);
   }
 };
 
 TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
   rig.world().RunFor(3min);
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(3min);
   const DatabaseView view = rig.Show("acme");
   EXPECT_EQ(view.PurgedThrough(), purge::kUnknown);
@@ -185,17 +186,17 @@ TEST_F(TheOnlyClockUnseen, LeavesTheFigureUnknownUntilTheNextRewrite) {
   EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
 }
 
-// Its host takes the start for a reboot. Its disk and its clock are then just what a right clock
+// The machine reboots. Its disks and its clock are then just what a right clock
 // and a shorter stop would have left.
 TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseIfTheStopOutlastsTheError) {
   rig.world().RunFor(6min);
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(10s);
   EXPECT_TRUE(Sound());
 }
 
 // The catalog's figure went by the fast clock, and nobody who knows of the step answers.
-TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseWhileItsHostIsDown) {
+TEST_F(TheOnlyClockUnseen, ClaimsNothingFalseWhileItsHostsAreDown) {
   rig.world().RunFor(6min);
   EXPECT_TRUE(Sound());
 }
@@ -209,9 +210,9 @@ TEST_F(TheOnlyClockStillFast, ClaimsNothingFalseAfterAQuietSpellAndAQuickRestart
   DeleteASecret();
   deleted_ = rig.world().WallTime();
   rig.world().RunFor(6min);
-  rig.machine(0).Kill();
+  KillAll();
   SetError(0s);
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(10s);
   EXPECT_TRUE(Sound());
 }
@@ -220,11 +221,13 @@ TEST_F(TheOnlyClockStillFast, NorAfterAnOrderlyRebootThatTakesNearlyAsLongAsTheE
   DeleteASecret();
   deleted_ = rig.world().WallTime();
   rig.world().RunFor(6min + 30s);
-  rig.world().Run(rig.host(0).NoteOrderlyStop());
-  rig.machine(0).LosePower();
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    rig.world().Run(rig.host(host).NoteOrderlyStop());
+    rig.machine(host).LosePower();
+  }
   SetError(0s);
   rig.world().RunFor(4min + 58s);
-  rig.Start(0);
+  StartAllAfterAReboot();
   rig.world().RunFor(10s);
   EXPECT_TRUE(Sound());
 }
@@ -243,12 +246,12 @@ TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
   DeleteASecret();
   deleted_ = rig.world().WallTime();
   // The time since boot is slewed with it.
-  rig.machine(0).runtime().SetDrift(-0.05);
+  for (sim::Machine* machine : beside_) machine->runtime().SetDrift(-0.05);
   for (Duration error = 5min; error > 5min - 10s; error -= 10ms) {
     SetError(error);
     rig.world().RunFor(200ms);
   }
-  rig.machine(0).runtime().SetDrift(0);
+  for (sim::Machine* machine : beside_) machine->runtime().SetDrift(0);
   SetError(0s);
   rig.world().RunFor(6min);
   EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ + 300ms);

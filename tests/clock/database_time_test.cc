@@ -5,8 +5,8 @@
 namespace neap::clock {
 namespace {
 
-// A lone replica, which is used once a second.
-class ALoneHost : public ::testing::Test {
+// A database on one machine, which is used once a second.
+class OneClock : public ::testing::Test {
  protected:
   // The clock and the time since boot gain `slew` on the oscillator in each second.
   void Run(std::chrono::seconds length, Duration slew = {}) {
@@ -14,24 +14,22 @@ class ALoneHost : public ::testing::Test {
       own_.unadjusted += 1s;
       own_.uptime += 1s + slew;
       own_.time += 1s + slew;
-      const Look look{Source::kOneHost, own_, {own_.time, own_.time}, elsewhere_};
+      const Look look{source_, own_, {own_.time, own_.time}};
       time_.Advance(look.clocks, {});
       time_.Check(look);
       time_.Follow(look);
       time_.RunOn(look.clocks);
     }
   }
-  void Restart() {
-    time_ = {time_.record(), time_.setback(), time_.log_time(), Source::kOneHost, own_};
-  }
+  void Restart() { time_ = {time_.record(), time_.setback(), time_.log_time(), source_, own_}; }
   [[nodiscard]] Instant KeyTime() const { return time_.KeyTime(time_.log_time()); }
 
   Mark own_{.boot = 1, .uptime = Uptime(1h), .time = Instant(10'000h), .unadjusted = 1h};
-  std::optional<Instant> elsewhere_;
-  DatabaseTime time_{{}, {}, {}, Source::kOneHost, own_};
+  Source source_ = Source::kOneMachine;
+  DatabaseTime time_{{}, {}, {}, source_, own_};
 };
 
-TEST_F(ALoneHost, WaitsOutAShortStepBack) {
+TEST_F(OneClock, WaitsOutAShortStepBack) {
   Run(1s);
   const Instant stamp = time_.log_time();
   own_.time -= 5s;
@@ -43,7 +41,7 @@ TEST_F(ALoneHost, WaitsOutAShortStepBack) {
   EXPECT_EQ(time_.log_time(), own_.time);
 }
 
-TEST_F(ALoneHost, RunsOnAfterALongOneAndHoldsItsKeysUntilReleased) {
+TEST_F(OneClock, RunsOnAfterALongOneAndHoldsItsKeysUntilReleased) {
   Run(1s);
   const Instant reached = KeyTime();
   own_.time -= 1h;
@@ -58,7 +56,7 @@ TEST_F(ALoneHost, RunsOnAfterALongOneAndHoldsItsKeysUntilReleased) {
   EXPECT_EQ(KeyTime(), own_.time);
 }
 
-TEST_F(ALoneHost, DiscountsASlewButNotAnOscillatorsError) {
+TEST_F(OneClock, DiscountsASlewButNotAnOscillatorsError) {
   Run(100'000s, -100us);
   EXPECT_EQ(time_.setback(), Setback{});
   const Instant stamp = time_.log_time();
@@ -66,7 +64,7 @@ TEST_F(ALoneHost, DiscountsASlewButNotAnOscillatorsError) {
   EXPECT_LT(abs(time_.setback().Discount(stamp) - (stamp - 8s)), kLeastStep + 20ms);
 }
 
-TEST_F(ALoneHost, StillMeasuresAStepThatComesAfterAReboot) {
+TEST_F(OneClock, StillMeasuresAStepThatComesAfterAReboot) {
   Run(1s);
   const Instant before = time_.log_time();
   ++own_.boot;
@@ -79,19 +77,30 @@ TEST_F(ALoneHost, StillMeasuresAStepThatComesAfterAReboot) {
   EXPECT_EQ(time_.setback().Discount(after), after - 3s);
 }
 
-TEST_F(ALoneHost, KnowsNothingAfterARebootUnlessAnotherMachineAgreed) {
-  for (const bool agreed : {true, false}) {
-    elsewhere_ = agreed ? std::optional(own_.time + 1s) : std::nullopt;
-    Run(1s);
-    const Instant stamp = time_.log_time();
-    Restart();
-    Run(1s);
-    EXPECT_EQ(time_.setback().Discount(stamp), stamp);
-    elsewhere_ = agreed ? std::optional(own_.time + 1s) : std::nullopt;
-    Run(1s);
+TEST_F(OneClock, KnowsNothingAfterAReboot) {
+  Run(1s);
+  const Instant stamp = time_.log_time();
+  Restart();
+  Run(1s);
+  EXPECT_EQ(time_.setback().Discount(stamp), stamp);
+  ++own_.boot;
+  Restart();
+  EXPECT_EQ(time_.setback().Discount(stamp), Instant{});
+}
+
+TEST_F(OneClock, NorOnceThereIsASecondMachineButThenKeepsItsTimesThroughReboots) {
+  for (const bool stopped : {false, true}) {
+    source_ = Source::kOneMachine;
+    Run(2s);
+    const Instant before = time_.log_time();
+    source_ = Source::kSeveralMachines;
+    if (stopped) Restart();
+    Run(2s);
+    const Instant after = time_.log_time();
     ++own_.boot;
     Restart();
-    EXPECT_EQ(time_.setback().Discount(stamp), agreed ? stamp : Instant{});
+    EXPECT_EQ(time_.setback().Discount(before), Instant{});
+    EXPECT_EQ(time_.setback().Discount(after), after);
   }
 }
 

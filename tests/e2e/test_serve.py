@@ -59,6 +59,15 @@ def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):
     assert "name the machine" in init(tmp_path / "other", port, hosts=["0.0.0.0"], run=refusal)
 
 
+def test_init_refuses_hosts_on_one_machine_with_other_nodes_on_another(tmp_path):
+    here, there = MACHINES[:2]
+    for workers, etcd in (([there], [here]), ([here], MACHINES)):
+        said = refusal("init", "--dir", tmp_path, "--hosts", f"{here},{here},{here}",
+                       "--workers", ",".join(workers), "--etcd", ",".join(etcd))
+        assert f"add a host on a second machine, such as {there}" in said
+        assert not list(tmp_path.iterdir())
+
+
 def test_init_run_again_keeps_every_file_and_where_data_goes(tmp_path, port):
     def again(run=neap):
         return run("init", "--dir", tmp_path, "--etcd", ",".join(MACHINES),

@@ -160,19 +160,18 @@ TEST(Clocks, NorIsOneThatMayHaveExpiredAMomentAgo) {
   EXPECT_EQ(cluster.Do(0, {"GET", "token"}), "(nil)");
 }
 
-TEST(Clocks, EntriesThatWereDeliveredByAFastOneCanBeClaimedOnceItIsRight) {
+TEST(Clocks, EntriesThatWereDeliveredByFastOnesCanBeClaimedOnceTheyAreRight) {
   Cluster cluster;
-  cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster.Settle());
-  for (const std::size_t host : {1, 2}) cluster.machine(host).Kill();
+  const auto set_error = [&](Duration error) {
+    for (const std::size_t host : {0, 1, 2}) cluster.machine(host).runtime().SetClockError(error);
+  };
   cluster.worker().Kill();
-  cluster.world().RunFor(3s);
-  cluster.machine(0).runtime().SetClockError(1h);
+  set_error(1h);
   cluster.world().RunFor(3s);  // Until the step is believed.
   ASSERT_EQ(cluster.Do(0, {"XGROUP", "CREATE", "jobs", "g", "$", "MKSTREAM"}), "OK");
   ASSERT_EQ(cluster.Do(0, {"XADD", "jobs", "1", "f", "v"}), "1-0");
   cluster.Do(0, {"XREADGROUP", "GROUP", "g", "dead", "STREAMS", "jobs", ">"});
-  cluster.machine(0).runtime().SetClockError(0s);
+  set_error(0s);
   cluster.world().RunFor(1min);
   const auto eval = [&](const std::string& value) {
     return cluster.Do(0, {"EVAL", "return " + value, "1", "jobs"});

@@ -40,6 +40,7 @@ Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
       hosts_(hosts),
       exits_(hosts),
       worker_(&world_.AddMachine("worker")),
+      worker_node_(NodeOf(*worker_, catalog::Role::kWorker)),
       client_(&world_.AddMachine("client")),
       catalog_(client_->runtime(), client_->consensus()) {
   spdlog::set_level(spdlog::level::off);
@@ -58,7 +59,7 @@ Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
     Start(host);
   }
   StartWorker();
-  NEAP_CHECK(world_.Run(catalog_.Register(NodeOf(worker(), catalog::Role::kWorker))));
+  NEAP_CHECK(world_.Run(catalog_.Register(worker_node_)));
   NEAP_CHECK(world_.Run(catalog_.Create(std::move(record))));
   NEAP_CHECK(Settle());
 }
@@ -96,11 +97,17 @@ void Cluster::Start(std::size_t host, Options options, const std::vector<std::si
 }
 
 pool::Worker& Cluster::StartWorker(std::uint64_t rate) {
-  const pool::Worker::Options options{.address = NodeOf(worker(), catalog::Role::kWorker).peer,
-                                      .rate_bytes_per_s = rate};
+  const pool::Worker::Options options{.address = worker_node_.peer, .rate_bytes_per_s = rate};
   auto& started = worker().Start<pool::Worker>(worker().runtime(), worker().network(), options);
   worker().Spawn(Ignore(started.Run()));
   return started;
+}
+
+void Cluster::MoveWorker(Address address) {
+  worker().Kill();
+  worker_node_.peer = std::move(address);
+  StartWorker();
+  NEAP_CHECK(world_.Run(catalog_.Register(worker_node_)));
 }
 
 void Cluster::Change(const std::function<void(catalog::Database&)>& change) {

@@ -45,6 +45,8 @@ class Cluster {
   // Why the machine's host stopped by itself. Empty if it has not, since it was last started.
   [[nodiscard]] const std::string& exit(std::size_t host) const { return exits_[host]; }
   pool::Worker& StartWorker(std::uint64_t rate = 0);
+  // Starts it again at another address, as if on that machine.
+  void MoveWorker(Address address);
   void Change(const std::function<void(catalog::Database&)>& change);
   // Cuts a host off from the other hosts and the catalog, but not from clients.
   void CutOff(std::size_t host);
@@ -74,6 +76,7 @@ class Cluster {
   std::vector<std::string> exits_;
   std::vector<std::string> sites_;
   sim::Machine* worker_;
+  catalog::Node worker_node_;
   sim::Machine* client_;
   catalog::Catalog catalog_;
   std::string database_ = "acme";

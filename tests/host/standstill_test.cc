@@ -20,23 +20,64 @@ constexpr Duration kLife = 1h;
 
 std::string Milliseconds(Duration time) { return std::to_string(time / 1ms); }
 
+// The hosts that share a machine, and so its clocks and its pauses.
+class SharedRuntime {
+ public:
+  explicit SharedRuntime(std::vector<sim::Runtime*> all) : all_(std::move(all)) {}
+
+  void Pause() { ForAll(&sim::Runtime::Pause); }
+  void PauseWithClocks(bool wall_too = false) { ForAll(&sim::Runtime::PauseWithClocks, wall_too); }
+  void Resume() { ForAll(&sim::Runtime::Resume); }
+  void SetClockError(Duration error) { ForAll(&sim::Runtime::SetClockError, error); }
+  void SetDrift(double drift) { ForAll(&sim::Runtime::SetDrift, drift); }
+  void ResetBootClock() { ForAll(&sim::Runtime::ResetBootClock); }
+  [[nodiscard]] bool paused() const { return all_.front()->paused(); }
+
+ private:
+  void ForAll(auto call, auto... arguments) {
+    for (sim::Runtime* runtime : all_) (runtime->*call)(arguments...);
+  }
+
+  std::vector<sim::Runtime*> all_;
+};
+
+// With kOneMachine there is one more host, beside host 0, and those two have the only replicas.
+enum class Replicas : std::uint8_t { kApart, kOneMachine };
+
 // Host 0 leads, and host 3 has no replica. Only hosts have clocks. Answers are judged by the true
 // time.
 class Scene {
  public:
-  explicit Scene(std::size_t hosts, std::uint64_t seed = 1) : cluster(hosts, seed) {
+  explicit Scene(std::size_t hosts, Replicas replicas = Replicas::kApart, std::uint64_t seed = 1)
+      : cluster(replicas == Replicas::kApart ? hosts : hosts + 1, seed) {
     world.consensus().SetOwnClock(false);
     cluster.worker().Kill();
+    if (replicas == Replicas::kOneMachine) KeepOnOneMachine(hosts);
   }
 
-  sim::Runtime& runtime(std::size_t host) { return cluster.machine(host).runtime(); }
+  SharedRuntime runtime(std::size_t host) {
+    std::vector all{&cluster.machine(host).runtime()};
+    if (host == 0 && beside_) all.push_back(&cluster.machine(*beside_).runtime());
+    return SharedRuntime(std::move(all));
+  }
   void SetLatency(std::size_t host, Duration latency) {
     cluster.machine(host).network().conditions().latency = {latency, latency};
   }
-  void KeepOneReplica() {
-    cluster.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-    ASSERT_TRUE(cluster.Settle());
-    world.RunFor(30s);
+  // Both hosts of host 0's machine.
+  void RestartTheMachine(Duration error, bool reads_by_lease = false) {
+    for (const std::size_t host : {0UL, beside_.value()}) cluster.machine(host).Kill();
+    runtime(0).SetClockError(error);
+    for (const std::size_t host : {0UL, beside_.value()}) {
+      Options options = cluster.OptionsOf(host);
+      if (host != 0) options.self.peer = "host-0:3";
+      options.reads_by_lease = reads_by_lease;
+      cluster.Start(host, options);
+    }
+    AwaitService();
+  }
+  void Remove(std::size_t host) {
+    cluster.machine(host).Kill();
+    ASSERT_TRUE(world.Run(catalog_.Unregister(cluster.machine(host).name())));
   }
   // As a SIGTERM does.
   void Stop(std::size_t host) {
@@ -106,7 +147,25 @@ class Scene {
   sim::World& world = cluster.world();
 
  private:
+  // The others are draining, or the controller would move a replica to one of them.
+  void KeepOnOneMachine(std::size_t beside) {
+    beside_ = beside;
+    RestartTheMachine(0s);
+    cluster.Change([&](catalog::Database& record) {
+      record.wanted = {"host-0", cluster.machine(beside).name()};
+      record.pinned = true;
+    });
+    for (std::size_t host = 1; host < beside; ++host) {
+      ASSERT_TRUE(world.Run(catalog_.SetDraining(cluster.machine(host).name(), true)));
+    }
+    world.RunFor(30s);
+    ASSERT_TRUE(cluster.Settle());
+    ASSERT_THAT(cluster.InSync(), testing::ElementsAre("host-0", cluster.machine(beside).name()));
+  }
+
   sim::Machine& outside_ = world.AddMachine("outside");
+  catalog::Catalog catalog_{outside_.runtime(), outside_.consensus()};
+  std::optional<std::size_t> beside_;
   std::unique_ptr<redis::Client> reader_;
   std::unique_ptr<redis::Client> locker_;
   Instant session_ends_;
@@ -116,7 +175,8 @@ class Scene {
 
 class Standstill : public testing::Test, protected Scene {
  protected:
-  explicit Standstill(std::size_t hosts = 3) : Scene(hosts) {}
+  explicit Standstill(std::size_t hosts = 3, Replicas replicas = Replicas::kApart)
+      : Scene(hosts, replicas) {}
 
   void WakeAndExpectRightAnswers(std::initializer_list<std::size_t> hosts = {0}) {
     Ask();
@@ -235,9 +295,8 @@ TEST_F(Standstill, NorByAnswersThatAreDelayedForAsLong) {
 }
 
 TEST(AStandstill, IsNotHiddenByAnswersThatAreDelayedAndThenLost) {
-  for (const bool lone : {false, true}) {
-    Scene scene(3);
-    if (lone) scene.KeepOneReplica();
+  for (const Replicas replicas : {Replicas::kApart, Replicas::kOneMachine}) {
+    Scene scene(3, replicas);
     scene.Prepare(50ms);
     scene.runtime(0).PauseWithClocks(/*wall_too=*/true);
     scene.world.RunFor(600ms);
@@ -365,19 +424,19 @@ TEST_F(Standstill, NorByOneThatIsPutRightByAsMuchMeanwhile) {
   WakeAndExpectRightAnswers({0, 1});
 }
 
-class StandstillOfALoneReplica : public Standstill {
+class StandstillOfAllReplicas : public Standstill {
  protected:
-  void SetUp() override { KeepOneReplica(); }
+  StandstillOfAllReplicas() : Standstill(3, Replicas::kOneMachine) {}
 };
 
-TEST_F(StandstillOfALoneReplica, IsShownByOtherHosts) {
+TEST_F(StandstillOfAllReplicas, IsShownByOtherHosts) {
   Prepare(1s);
   runtime(0).PauseWithClocks(/*wall_too=*/true);
   world.RunFor(5s);
   WakeAndExpectRightAnswers();
 }
 
-TEST_F(StandstillOfALoneReplica, AndByTheOnlyOtherThoughThatRestartedInIt) {
+TEST_F(StandstillOfAllReplicas, AndByTheOnlyOtherThoughThatRestartedInIt) {
   LoseABackup();
   Prepare(1s);
   runtime(0).PauseWithClocks(/*wall_too=*/true);
@@ -388,7 +447,7 @@ TEST_F(StandstillOfALoneReplica, AndByTheOnlyOtherThoughThatRestartedInIt) {
   WakeAndExpectRightAnswers();
 }
 
-TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
+TEST_F(StandstillOfAllReplicas, IsNotForgottenWhenTheyFallSilent) {
   Prepare(1s);
   runtime(0).PauseWithClocks(/*wall_too=*/true);
   world.RunFor(20s);
@@ -400,135 +459,140 @@ TEST_F(StandstillOfALoneReplica, IsNotForgottenWhenTheyFallSilent) {
   WakeAndExpectRightAnswers({0, 1, 2});
 }
 
-// The parameter is how many hosts the cluster has.
-class ALoneReplicaWithNoOtherHostLeft : public Standstill,
-                                        public testing::WithParamInterface<std::size_t> {
+// Its worker and etcd are on other machines. The parameter is whether the hosts on others have been
+// removed, which leaves a mixed layout, or have only died.
+class TheLastMachine : public Standstill, public testing::WithParamInterface<bool> {
  protected:
-  ALoneReplicaWithNoOtherHostLeft() : Standstill(GetParam()) {}
-  void SetUp() override {
-    KeepOneReplica();
+  TheLastMachine() : Standstill(3, Replicas::kOneMachine) {
     world.consensus().SetOwnClock(true);
     cluster.StartWorker();
-    for (std::size_t host = 1; host < GetParam(); ++host) cluster.machine(host).Kill();
-    world.RunFor(5s);
     Prepare(30min);
+    for (const std::size_t host : {1, 2}) GetParam() ? Remove(host) : cluster.machine(host).Kill();
+    world.RunFor(5s);
   }
-  bool ALockEndsEarly() {
-    const Instant asked = world.WallTime() + 700ms;
-    EXPECT_EQ(SendInAStandstill({"SET", "lock", "v", "EX", "5"}).text, "OK");
-    runtime(0).SetClockError(0s);
-    world.RunFor(asked + 5s - (2 * kPromisedError) - world.WallTime());
-    return cluster.Do(0, {"EXISTS", "lock"}) == "0";
-  }
-  void ExpectAnExactLifeAtOnce() {
+  void ExpectARefusalAtOnce(std::vector<std::string> command) {
     const Duration began = world.elapsed();
+    ASSERT_THAT(cluster.Do(0, std::move(command)), HasSubstr("TRYAGAIN"));
+    EXPECT_LT(world.elapsed() - began, 200ms);
+  }
+  void ExpectTheSessionOnceAHostIsBack() {
+    cluster.Start(1);
+    world.RunFor(3s);
+    EXPECT_EQ(cluster.Do(0, {"GET", "session"}), "valid");
     ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "5"}), "OK");
     EXPECT_EQ(cluster.Do(0, {"TTL", "lock"}), "5");
-    EXPECT_LT(world.elapsed() - began, 200ms);
   }
 };
 
-TEST_P(ALoneReplicaWithNoOtherHostLeft, LearnsOfAStandstillFromAWorker) {
-  EXPECT_FALSE(ALockEndsEarly());
-}
-
-TEST_P(ALoneReplicaWithNoOtherHostLeft, IsNotMisledByOneThatEtcdOutvotes) {
-  cluster.worker().runtime().SetClockError(1h);
-  ExpectAnExactLifeAtOnce();
-}
-
-TEST_P(ALoneReplicaWithNoOtherHostLeft, WaitsOnlyOnceForOneThatIsSilent) {
-  cluster.worker().runtime().Pause();
-  ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "5"}), "OK");
-  ExpectAnExactLifeAtOnce();
-  cluster.worker().runtime().Resume();
-  world.RunFor(2s);
-  EXPECT_FALSE(ALockEndsEarly());
-}
-
-TEST_P(ALoneReplicaWithNoOtherHostLeft, ExpiresNothingByALeapThatTheWorkerAndEtcdOutvote) {
-  ASSERT_EQ(cluster.Do(0, {"SET", "lock", "v", "EX", "60"}), "OK");
-  runtime(0).SetClockError(1h);
-  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) ASSERT_EQ(cluster.Do(0, {"GET", "lock"}), "v");
-  world.RunFor(1min);
-  EXPECT_EQ(cluster.Do(0, {"GET", "lock"}), "(nil)");
-}
-
-TEST_P(ALoneReplicaWithNoOtherHostLeft, NorIfItStartsWithThatClock) {
-  cluster.machine(0).Kill();
-  runtime(0).SetClockError(1h);
-  cluster.Start(0);
-  AwaitService();
-  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) {
-    ASSERT_EQ(cluster.Do(0, {"GET", "session"}), "valid");
+TEST_P(TheLastMachine, RefusesOnlyWhatNeedsTheTime) {
+  for (const bool by_lease : {false, true}) {
+    RestartTheMachine(0s, by_lease);
+    world.RunFor(5s);
+    EXPECT_THAT(cluster.Do(0, {"TIME"}), HasSubstr("hears no host on another machine"));
+    for (int i = 0; i < 20; ++i, world.RunFor(300ms)) {
+      ExpectARefusalAtOnce({"SET", "lock", "v", "EX", "5"});
+      ExpectARefusalAtOnce({"GET", "session"});
+      const Duration began = world.elapsed();
+      ASSERT_EQ(cluster.Do(0, {"GET", "lock"}), "(nil)");
+      ASSERT_EQ(cluster.Do(3, {"SET", "plain", "v"}), "OK");
+      ASSERT_EQ(cluster.Do(0, {"GET", "plain"}), "v");
+      ASSERT_LT(world.elapsed() - began, 200ms);
+    }
   }
-  ExpectAnExactLifeAtOnce();
-  runtime(0).SetClockError(0s);
-  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) {
-    ASSERT_NE(cluster.Do(0, {"GET", "session"}), "(nil)");
-  }
-  ExpectAnExactLifeAtOnce();
+  ExpectTheSessionOnceAHostIsBack();
 }
 
-TEST_P(ALoneReplicaWithNoOtherHostLeft, ShouldEndNoLockEarlyThoughNoWorkerIsLeftEither) {
+TEST_P(TheLastMachine, BeginsNoLockInAStandstill) {
+  for (const bool worker : {true, false}) {
+    if (!worker) cluster.worker().Kill();
+    EXPECT_THAT(SendInAStandstill({"SET", "lock", "v", "EX", "5"}).text, HasSubstr("TRYAGAIN"));
+    runtime(0).SetClockError(0s);
+    world.RunFor(3s);
+  }
+  ExpectTheSessionOnceAHostIsBack();
+}
+
+TEST_P(TheLastMachine, ExpiresNothingByALeap) {
+  runtime(0).SetClockError(1h);
+  for (int i = 0; i < 100; ++i, world.RunFor(300ms)) ExpectARefusalAtOnce({"GET", "session"});
+  ExpectTheSessionOnceAHostIsBack();
+}
+
+TEST_P(TheLastMachine, NorIfItStartsWithThatClockAndNobodyCanOutvoteIt) {
   cluster.worker().Kill();
-  const bool early = ALockEndsEarly();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(early) << "bug 22.100", "bug 22.100");
+  world.consensus().SetOwnClock(false);
+  RestartTheMachine(1h);
+  for (int i = 0; i < 100; ++i, world.RunFor(300ms)) {
+    ASSERT_THAT(cluster.Do(0, {"GET", "session"}), HasSubstr("TRYAGAIN"));
+  }
+  runtime(0).SetClockError(0s);
+  ExpectTheSessionOnceAHostIsBack();
 }
 
-INSTANTIATE_TEST_SUITE_P(Hosts, ALoneReplicaWithNoOtherHostLeft, testing::Values(1, 3));
+TEST_P(TheLastMachine, NorByTheFastClockOfAWorker) {
+  cluster.worker().runtime().SetClockError(1h);
+  for (int i = 0; i < 20; ++i, world.RunFor(300ms)) ExpectARefusalAtOnce({"GET", "session"});
+  ExpectTheSessionOnceAHostIsBack();
+}
 
-TEST(ALoneReplica, ServesOnOnceItsLastNeighbourHasDiedWithAFastClock) {
-  for (const bool outvoted : {false, true}) {
-    SCOPED_TRACE(outvoted);
-    Scene scene(3);
-    scene.KeepOneReplica();
+TEST_P(TheLastMachine, StillEndsAndPurgesKeysOnTime) {
+  cluster.Start(1);
+  world.RunFor(3s);
+  ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value", "EX", "600"}), "OK");
+  const Instant ends = world.WallTime() + 10min;
+  GetParam() ? Remove(1) : cluster.machine(1).Kill();
+  world.RunFor(ends + kPromisedError - world.WallTime());
+  EXPECT_EQ(cluster.Do(0, {"GET", "k"}), "(nil)");
+  world.RunFor(Cluster::kPurgeBound);
+  for (const std::size_t host : {0, 3}) {
+    EXPECT_THAT(cluster.machine(host).disk().Search("a-doomed-value"), testing::IsEmpty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(OthersRemoved, TheLastMachine, testing::Bool());
+
+TEST(ReplicasOnOneMachine, ServeAgainOnceALastNeighbourThatDiedWithAFastClockIsBack) {
+  for (const Duration error : {Duration(500ms), Duration(1h)}) {
+    Scene scene(3, Replicas::kOneMachine);
     scene.Prepare(30min);
-    if (!outvoted) scene.cluster.machine(2).Kill();
-    scene.runtime(1).SetClockError(outvoted ? Duration(1h) : Duration(500ms));
+    scene.runtime(1).SetClockError(error);
     scene.world.RunFor(4s);
-    if (outvoted) scene.cluster.machine(2).Kill();
-    scene.world.RunFor(2s);
-    scene.cluster.machine(1).Kill();
+    for (const std::size_t host : {1, 2}) scene.cluster.machine(host).Kill();
     scene.world.RunFor(15s);
+    EXPECT_EQ(scene.AskAndJudge(), 0);
+    scene.cluster.Start(2);
+    scene.world.RunFor(3s);
     ASSERT_EQ(scene.AskAndJudge(), 2);
     scene.ExpectWholeLocks();
   }
 }
 
-TEST(ALoneReplica, DoesNotWaitForANeighbourThatStoppedInOrder) {
-  Scene scene(3);
-  scene.KeepOneReplica();
+TEST(ReplicasOnOneMachine, FailNoRequestWhileTheOnlyOtherHostRestarts) {
+  Scene scene(3, Replicas::kOneMachine);
   scene.cluster.machine(2).Kill();
   scene.world.RunFor(5s);
   scene.Prepare(30min);
   scene.Stop(1);
-  for (int i = 0; i < 10; ++i, scene.world.RunFor(100ms)) {
-    const Instant asked = scene.world.WallTime();
-    EXPECT_EQ(scene.AskAndJudge(), 2);
-    EXPECT_LT(scene.world.WallTime() - asked, 200ms);
-  }
+  scene.world.timeline().After(1500ms, [&] { scene.cluster.Start(1); });
+  for (int i = 0; i < 10; ++i, scene.world.RunFor(100ms)) EXPECT_EQ(scene.AskAndJudge(), 2);
+  scene.ExpectWholeLocks();
 }
 
-TEST(ALoneReplica, ExpiresNothingByAFastClockThatOthersOutvote) {
-  Scene scene(3);
-  scene.KeepOneReplica();
+TEST(ReplicasOnOneMachine, ExpireNothingByAFastClockThatOthersOutvote) {
+  Scene scene(3, Replicas::kOneMachine);
   scene.Prepare(30min);
   scene.runtime(0).SetClockError(1h);
   for (int start = 0; start < 2; ++start) {
     for (int i = 0; i < 10; ++i, scene.world.RunFor(1s)) {
       ASSERT_EQ(scene.cluster.Do(0, {"GET", "session"}), "valid");
     }
-    scene.cluster.machine(0).Kill();
-    scene.cluster.Start(0);
-    scene.AwaitService();
+    scene.RestartTheMachine(1h);
   }
 }
 
-TEST(ALoneReplica, NorWhileTheOnlyOtherHostRestarts) {
+TEST(ReplicasOnOneMachine, NorWhileTheOnlyOtherHostRestarts) {
   for (const bool in_order : {false, true}) {
-    Scene scene(3);
-    scene.KeepOneReplica();
+    Scene scene(3, Replicas::kOneMachine);
     scene.cluster.machine(2).Kill();
     scene.Prepare(30min);
     scene.runtime(0).SetClockError(1h);
@@ -584,7 +648,8 @@ TEST_F(Standstill, IsRuledOutWithoutASlowHostThatHasSteppedAside) {
 // In each round any hosts stand still, at most one wall clock is wrong, and backups have faults.
 class RandomStandstills : public testing::TestWithParam<std::uint64_t>, protected Scene {
  protected:
-  RandomStandstills() : Scene(Hosts(), GetParam()) {
+  explicit RandomStandstills(Replicas replicas = Replicas::kApart)
+      : Scene(Hosts(), replicas, GetParam()) {
     if (GetParam() % 3 != 0) return;
     world.consensus().SetOwnClock(true);
     cluster.StartWorker();
@@ -658,11 +723,15 @@ TEST_P(RandomStandstills, EndNoLockEarlyAndServeNoExpiredKey) {
   RunRounds();
 }
 
-TEST_P(RandomStandstills, NorOfALoneReplica) {
-  KeepOneReplica();
-  RunRounds();
-}
+class RandomStandstillsOfAllReplicas : public RandomStandstills {
+ protected:
+  RandomStandstillsOfAllReplicas() : RandomStandstills(Replicas::kOneMachine) {}
+};
 
+TEST_P(RandomStandstillsOfAllReplicas, EndNoLockEarlyAndServeNoExpiredKey) { RunRounds(); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomStandstillsOfAllReplicas,
+                         testing::Range<std::uint64_t>(1, 41));
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomStandstills, testing::Range<std::uint64_t>(1, 41));
 
 }  // namespace

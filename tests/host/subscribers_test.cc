@@ -102,6 +102,9 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
     cluster_.Start(host, options);
     world_.RunFor(20s);
   }
+  world_.consensus().SetOwnClock(false);
+  cluster_.MoveWorker("host-0:9");
+  world_.RunFor(1s);
   Tenant& subscriber = Subscribe("news");
   world_.RunFor(1s);
   LeapAndPublish();

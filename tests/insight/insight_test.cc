@@ -129,6 +129,18 @@ TEST_F(Insight, OfficeHoursCanLeaveAPoolTooSmall) {
   EXPECT_EQ(OnlyFinding(survey).topic, "office_hours");
 }
 
+TEST_F(Insight, HostsThatAnswerOnOnlyOneMachineOfSeveralCannotTellTheTime) {
+  const auto found = [&] {
+    return std::ranges::count(FindFaults(survey, Assess(survey)), "machines", &Finding::topic);
+  };
+  survey.on_one_machine = false;
+  EXPECT_EQ(found(), 0);
+  for (admin::HostView& host : survey.hosts) host.node.peer = "machine-0:1";
+  EXPECT_EQ(found(), 1);
+  survey.on_one_machine = true;
+  EXPECT_EQ(found(), 0);
+}
+
 TEST_F(Insight, AStallNamesItsCause) {
   EngineOf(survey.databases[0]).why_slowed = "runs are waiting";
   const Finding stall = Explain(survey.databases[0], PoolHealth{.workers = 4}).findings.at(0);

@@ -1,6 +1,7 @@
 // cli/serve/init.cc: `neap init`, which makes the credentials and config files for real machines.
 #include <map>
 
+#include "catalog/machines.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/serve/layout.h"
@@ -64,6 +65,20 @@ Result<> InitOptions::Check() const {
   return AddMachines(unused, *this);
 }
 
+Result<> CheckNotMixed(const ClusterFile& cluster) {
+  std::map<NodeName, catalog::Node> nodes;
+  std::vector<Address> etcd;
+  for (const ClusterFile::Node& node : cluster.nodes) {
+    const auto role = node.role == kHost ? catalog::Role::kHost : catalog::Role::kWorker;
+    if (node.role == kEtcd) {
+      etcd.push_back(node.client);
+    } else {
+      nodes[node.name] = {.role = role, .peer = node.peer};
+    }
+  }
+  return catalog::CheckNotMixed(nodes, etcd);
+}
+
 Result<ClusterFile> Plan(const InitOptions& options) {
   ClusterFile cluster;
   if (const Site site(options.dir); fs::exists(site.cluster_file())) {
@@ -77,6 +92,7 @@ Result<ClusterFile> Plan(const InitOptions& options) {
   if (options.no_client_tls) cluster.access.client_tls = false;
   cluster.access.credentials = kCredentialsFolder;
   NEAP_TRY(AddMachines(cluster, options));
+  NEAP_TRY(CheckNotMixed(cluster));
   return cluster;
 }
 

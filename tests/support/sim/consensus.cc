@@ -85,6 +85,11 @@ Task<Result<io::Consensus::Listing>> Consensus::List(std::string prefix) {
   });
 }
 
+std::vector<std::string> Consensus::Addresses() const {
+  if (!store_.own_clock_) return {};
+  return {"etcd:1"};
+}
+
 Task<std::vector<io::Consensus::MemberClock>> Consensus::ReadClocks(Duration limit) {
   std::vector<MemberClock> clocks;
   if (!store_.own_clock_) co_return clocks;

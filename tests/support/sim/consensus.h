@@ -75,6 +75,7 @@ class Consensus final : public io::Consensus {
                                std::vector<Item> changes) override;
   Task<Error> Watch(std::string prefix, Moment after,
                     std::function<void(const Item&)> changed) override;
+  [[nodiscard]] std::vector<std::string> Addresses() const override;
   Task<std::vector<MemberClock>> ReadClocks(Duration limit) override;
 
   [[nodiscard]] Conditions& conditions() { return conditions_; }
