@@ -96,7 +96,7 @@ void PredictEnd(Health& health) {
     const auto bytes = static_cast<double>(backlog.bytes);
     const double others = std::max(0.0, 1 - (bytes / static_cast<double>(health.bytes)));
     const Load& load = health.pool.load;
-    cleared += Scale(1s, bytes / ((*capacity / health.pool.Pace()) - load.Total() +
+    cleared += Scale(1s, bytes / ((*capacity / load.crowding) - load.Total() +
                                   (load.work.periodic * (1 - others))));
   }
   backlog.ends = std::max(backlog.ends.value_or(cleared), cleared);
@@ -150,7 +150,7 @@ Purge PurgeOf(const DatabaseView& view) {
 
 std::optional<double> Health::fullness() const {
   if (!measured() || pool.capacity.value_or(0) <= 0) return std::nullopt;
-  return pool.load.Total() * pool.Pace() / *pool.capacity;
+  return pool.load.Total() * pool.load.crowding / *pool.capacity;
 }
 
 std::vector<Finding> Ailments(const Health& health) {

@@ -127,13 +127,9 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
                   pool.capped ? "raise `--worker-rate`" : "lengthen the interval", by_itself)};
 }
 
-bool Suffices(const PoolHealth& pool, double needed) {
-  return pool.capacity >= needed * pool.Pace() / pool.load.crowding;
-}
-
 std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::string_view cannot) {
   const std::optional<std::uint64_t> workers = pool.WorkersFor(needed);
-  if (!workers || Suffices(pool, needed)) return std::nullopt;
+  if (!workers || pool.capacity >= needed) return std::nullopt;
   const std::uint64_t catch_up = *pool.WorkersFor(pool.load.CatchUpOnceCut());
   return Hindrance{
       fmt::format("The pool has {}/s of work {}, and can do {}/s: too little to {}.",
@@ -142,7 +138,7 @@ std::optional<Hindrance> TooSmall(const PoolHealth& pool, double needed, std::st
                   FormatSize(*pool.capacity), cannot),
       fmt::format(
           "Run {} workers like these instead of {}{}, {}{}or lengthen the interval.", *workers,
-          pool.up,
+          pool.counted(),
           catch_up > *workers ? fmt::format(" ({} to catch up after an outage)", catch_up) : "",
           pool.capped ? "raise `--worker-rate`, " : "",
           pool.office_hours ? "shorten the hours, " : "")};
@@ -173,7 +169,7 @@ std::string PoolHealth::WhyStopped() const {
 
 std::optional<std::uint64_t> PoolHealth::WorkersFor(double bytes_per_s) const {
   if (capacity.value_or(0) <= 0) return std::nullopt;
-  const double needed = std::ceil(bytes_per_s / *capacity * static_cast<double>(up));
+  const double needed = std::ceil(bytes_per_s / *capacity * static_cast<double>(counted()));
   return static_cast<std::uint64_t>(std::max(needed, 1.0));
 }
 
@@ -182,10 +178,6 @@ PoolHealth AssessPool(const admin::Survey& survey) {
                   .paused = survey.settings.pool_paused,
                   .office_hours = survey.settings.office_hours.has_value(),
                   .load = LoadOf(survey)};
-  if (const std::optional<schedule::PoolClock> clock = ClockOf(survey.settings)) {
-    pool.load.crowding = clock->full_speed();
-    pool.in_hours = clock->Next(survey.taken).first <= survey.taken;
-  }
   double measured_capacity = 0;
   std::uint64_t measured_slots = 0;
   std::vector<double> speeds;
@@ -205,11 +197,17 @@ PoolHealth AssessPool(const admin::Survey& survey) {
     measured_slots += stats.slots;
     pool.capped |= *stats.capacity_bytes_per_s == static_cast<double>(stats.rate_bytes_per_s);
   }
+  if (const std::optional<schedule::PoolClock> clock = ClockOf(survey.settings)) {
+    pool.load.crowding = clock->full_speed();
+    const bool in_hours = clock->Next(survey.taken).first <= survey.taken;
+    if (in_hours && pool.up > 0) pool.resting = pool.workers - pool.up + survey.stopped_workers;
+  }
   if (pool.up == 0) pool.capacity = 0;
   // A worker that has just started is taken to be like the others.
   if (measured_slots > 0) {
-    pool.capacity =
-        measured_capacity * static_cast<double>(pool.slots) / static_cast<double>(measured_slots);
+    const double slots =
+        static_cast<double>(pool.slots * pool.counted()) / static_cast<double>(pool.up);
+    pool.capacity = measured_capacity * slots / static_cast<double>(measured_slots);
   }
   std::ranges::sort(speeds);
   if (!speeds.empty()) pool.job_speed = speeds[speeds.size() / 2];
@@ -222,11 +220,11 @@ std::optional<double> LeastFullness(const admin::Survey& survey, std::uint64_t c
   if (cap > 0) each = static_cast<double>(cap);
   // Workers that a cap holds back have not shown what they could do.
   if (pool.up > 0 && pool.capacity && !pool.capped) {
-    const double measured = *pool.capacity / static_cast<double>(pool.up);
+    const double measured = *pool.capacity / static_cast<double>(pool.counted());
     each = std::min(measured, each.value_or(measured));
   }
   if (!each || pool.workers == 0) return std::nullopt;
-  return pool.load.Total() / (*each * static_cast<double>(pool.workers));
+  return pool.load.Total() / (*each * static_cast<double>(std::max(pool.workers, pool.counted())));
 }
 
 std::vector<Finding> CheckPoolSize(const admin::Survey& survey, const PoolHealth& pool) {
@@ -302,16 +300,16 @@ Cost CostOf(const admin::SettingsChange& change, const admin::Survey& survey) {
       fmt::format("The pool's load goes from {}/s to {}/s", FormatSize(before), FormatSize(after))};
   const double needed = kSteadyHeadroom * pool.load.crowding * after;
   // On average over the week.
-  const double capacity = pool.capacity.value_or(0) / pool.Pace();
+  const double capacity = pool.capacity.value_or(0) / pool.load.crowding;
   if (capacity > 0) {
     cost.text += fmt::format(": from {:.0f}% full to {:.0f}%", 100 * before / capacity,
                              100 * after / capacity);
-    cost.affordable = more_per_s <= 0 || Suffices(pool, needed);
+    cost.affordable = more_per_s <= 0 || pool.capacity >= needed;
   }
   cost.text += ".";
   if (!cost.affordable)
-    cost.text +=
-        fmt::format(" That needs {} workers, and {} are up.", *pool.WorkersFor(needed), pool.up);
+    cost.text += fmt::format(" That needs {} workers, and {} are up{}.", *pool.WorkersFor(needed),
+                             pool.counted(), pool.resting > 0 ? " or resting" : "");
   if (at_once >= 1) {
     cost.text += fmt::format(" About {} must be rewritten at once", FormatSize(at_once));
     if (capacity > after) {

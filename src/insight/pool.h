@@ -44,8 +44,9 @@ struct PoolHealth {
   std::uint64_t queued = 0;
   bool paused = false;
   bool office_hours = false;
-  // They are in force now, so the workers that are up say nothing of the rest of the day.
-  bool in_hours = false;
+  // Workers that are away while those are in force. `capacity` counts them as like the others,
+  // since rewrites need the pool for the rest of the day.
+  std::size_t resting = 0;
   // Input bytes a second, of all workers and of one job. Absent while no worker has a cap or has
   // done enough to tell.
   std::optional<double> capacity;
@@ -53,8 +54,8 @@ struct PoolHealth {
   bool capped = false;  // `--worker-rate` is what limits a job.
   Load load;
 
-  // How many times the average load the workers that are up now are held to.
-  [[nodiscard]] double Pace() const { return in_hours ? 1 : load.crowding; }
+  // The workers that `capacity` is of.
+  [[nodiscard]] std::size_t counted() const { return up + resting; }
   // Why no rewrite can run, as a clause. Empty if they can.
   [[nodiscard]] std::string WhyStopped() const;
   // How many workers like these have that capacity, if their own is known.

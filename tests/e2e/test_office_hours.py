@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import refusal
 from tenants import fill
 from tools.local_cluster import wait_until
@@ -53,3 +54,20 @@ def test_hours_are_weighed_with_a_new_cap_and_with_a_worker_down(cluster):
     hours = ("pool", "set", "--office-hours", "08:00-18:00", "--time-zone", "UTC", "--worker-rate")
     assert "Add workers first" in refusal(*hours, 1, "--cluster", cluster.file)
     cluster.run(*hours, "1MiB")
+
+
+def test_in_the_hours_the_pool_is_held_to_the_rest_of_the_day(cluster):
+    fill(cluster.create("acme", "--interval", "2d"), 3000, size=1000)
+    cluster.run("db", "purge", "acme", "--wait")
+    now = time.gmtime().tm_hour
+    cluster.run("pool", "set", "--time-zone", "UTC", "--worker-rate", "1MiB",
+                "--office-hours", f"{(now - 3) % 24}:00-{(now + 8) % 24}:00")
+    cluster.run("pool", "set", "--worker-rate", 1000)
+    wait_until(lambda: cluster.json("status")["pool"]["capacity_bytes_per_s"] == 2000)
+    cluster.terminate("worker-1")
+    pool = cluster.json("status")["pool"]
+    assert pool["up"] == 1 and pool["capacity_bytes_per_s"] == 2000
+    # Rewrites stop 40 minutes before the 11 hours.
+    crowding = 24 / (13 - 40 / 60)
+    assert pool["fullness"] == pytest.approx(pool["load_bytes_per_s"] * crowding / 2000, rel=0.01)
+    assert "with 1 more worker back" in cluster.run("status").stdout

@@ -65,13 +65,31 @@ TEST_F(PoolFigures, OfficeHoursCrowdTheWorkIntoTheRestOfTheDay) {
   EXPECT_FALSE(CostOf(shorter, survey_).affordable);
 }
 
-TEST_F(PoolFigures, InOfficeHoursThePoolIsNotHeldToTheRestOfTheDay) {
-  const double usual = AssessPool(survey_).load.Steady();
+TEST_F(PoolFigures, APoolThatIsTooSmallForTheRestOfTheDayIsSoInOfficeHoursToo) {
+  CloseForHalfTheDay(2h);
+  const Health outside = Assess(survey_);
   CloseForHalfTheDay(22h);
   const Health health = Assess(survey_);
-  EXPECT_GT(health.pool.load.Steady(), 2 * usual);
-  EXPECT_EQ(health.why_at_risk, "");
+  EXPECT_NEAR(*health.fullness(), *outside.fullness(), 1e-9);
+  EXPECT_THAT(health.why_at_risk, HasSubstr("too small"));
+  EXPECT_THAT(DoctorOn("office_hours").remedy,
+              HasSubstr("Run 26 workers like these instead of 20"));
+  const Duration shorter = Scale(survey_.databases[0].record.settings.interval, 0.9);
+  EXPECT_FALSE(CostOf({.interval = shorter}, survey_).affordable);
+}
+
+TEST_F(PoolFigures, WorkersThatAreAwayCountOnlyInOfficeHours) {
+  survey_.workers.erase(survey_.workers.begin() + 3, survey_.workers.end());
+  survey_.workers[0].stats = Fail(ErrorKind::kUnavailable, "down");
+  survey_.stopped_workers = 23;
+  CloseForHalfTheDay(22h);
+  EXPECT_EQ(Assess(survey_).why_at_risk, "");
   EXPECT_EQ(DoctorOn("office_hours").what, "");
+  --survey_.stopped_workers;
+  EXPECT_THAT(DoctorOn("office_hours").remedy,
+              HasSubstr("Run 26 workers like these instead of 25"));
+  CloseForHalfTheDay(2h);
+  EXPECT_THAT(DoctorOn("pool").remedy, HasSubstr("Run 26 workers like these instead of 2 "));
 }
 
 TEST_F(PoolFigures, TheLeastFullnessCountsWorkersThatAreDownAndANewCap) {

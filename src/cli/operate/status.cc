@@ -61,15 +61,18 @@ std::string PoolClause(const Health& health) {
   const insight::PoolHealth& pool = health.pool;
   const std::string need =
       health.measured()
-          ? fmt::format("{}its jobs need {}/s", pool.Pace() > 1 ? "outside office hours " : "",
-                        AtLeast(health, FormatSize(pool.load.Total() * pool.Pace())))
+          ? fmt::format("{}its jobs need {}/s",
+                        pool.load.crowding > 1 ? "outside office hours " : "",
+                        AtLeast(health, FormatSize(pool.load.Total() * pool.load.crowding)))
           : "its load is unknown";
   if (pool.up == 0) return "no worker is up; " + need;
   const std::string paused = pool.paused ? "paused; " : "";
   if (!health.measured()) return paused + need;
   if (!health.fullness()) return paused + need + "; its speed is not yet measured";
-  return fmt::format("{}{:.0f}% full: {} of {}/s", paused, 100 * *health.fullness(), need,
-                     FormatSize(*pool.capacity));
+  const std::string resting =
+      pool.resting > 0 ? fmt::format(", with {} back", Count(pool.resting, "more worker")) : "";
+  return fmt::format("{}{:.0f}% full: {} of {}/s{}", paused, 100 * *health.fullness(), need,
+                     FormatSize(*pool.capacity), resting);
 }
 
 std::string CatalogClause(const Health& health) {
