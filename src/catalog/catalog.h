@@ -94,6 +94,8 @@ class Catalog {
   // has a later version. It first raises the cluster's format to this process's, which is how a new
   // catalog gets one.
   Task<Result<>> Register(Node node);
+  // Those that have not been removed.
+  Task<Result<std::map<NodeName, Node>>> ListNodes();
   // For a rebuild: stores what hosts recall, unless the catalog has that version or a later one.
   Task<Result<>> PutBack(Node node);
   Task<Result<>> PutBack(ClusterSettings settings);
@@ -110,9 +112,8 @@ class Catalog {
 
   Task<Result<std::optional<Start>>> LatestStart(NodeName host);
   Task<Result<Starts>> ListStarts();
-  // Fails unless this very call replaced `current`, and with that made the other `writes`.
-  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next,
-                              std::vector<io::Consensus::Item> writes = {});
+  // Fails unless this very call replaced `current`.
+  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next);
 
   // The ids that the cluster has, or had under earlier credentials.
   Task<Result<>> NoteId(ClusterId id);
