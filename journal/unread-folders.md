@@ -36,7 +36,7 @@ and makes two calls to each former holder, or to every host if its record rememb
 
 **What it can't know.** A copy on which no host has ever started, like any snapshot. The original of a copy that a host moved to under version 0.3. For a record of format 3, a folder that had erased it, and that its host left, or was removed with, before the upgrade.
 
-**`purged_through`** [counts an original](bugs/12.8-the-original-of-a-copied-folder.md). For 4.1 and 9.20 no fix is possible, and two tests of `AnUnreadFolder` are expected to fail.
+**`purged_through`** [counts an original](bugs/12.8-the-original-of-a-copied-folder.md). For 4.1 and 9.20 no fix seemed possible, by the argument below, until the figure [was allowed to be unknown](proved-or-unknown.md).
 Take a database that has left a folder, and whose figure has since passed a delete. In one history that folder's disk, or its host, then dies. In the other the disk first goes back to before the move, and then dies in the same way.
 Nobody reads it in either, so every node sees the same and gives the same figure. The first history must keep it, since the figure survives a failover and a failed disk affects only the replicas on it. In the second it is false.
 It was false from the moment that the disk went back, which no node can see even if the host has only just stopped.

@@ -35,3 +35,6 @@ So the host must have stored something where others look, and `/ready` waits for
 
 **Later.** The figure of a holder that is away is a stated limit: `purges` names the host, and no purge ends without it. The test now checks that, as `IfItsHostStartsAndDiesUnheardItIsNamedAndNoPurgeEnds`.
 A silent host that is no longer a holder is [named too](../unread-folders.md).
+
+**Ended** in version 0.6. The argument above asked one figure to be true and never to fall. It is now [proved or unknown](../proved-or-unknown.md), nothing lowers a noted time, and `last_proved` keeps the history.
+The test is `AnUnreadFolder.CountsIfItWentBackAndItsHostIsSilent`.

@@ -28,3 +28,6 @@ Both figures are true: the later one claims less. Showing none without etcd woul
 Showing no more than the noted figure during an outage would keep it from falling when etcd returns. But it would still fall to unknown when a host goes, and would hide every purge that is carried out meanwhile.
 
 An empty database is purged through now, which no clock may vouch for in the catalog. So it is noted only about once an interval.
+
+**Ended** in version 0.6, by [two figures](../proved-or-unknown.md). `purged_through` is null while a host is away, and never an earlier time. `last_proved` is shown only as it is stored.
+The tests are `OldDiskClaims.NoFigureFallsThoughTheCatalogIsDownForAPurge` and `test_no_figure_falls_though_etcd_is_down_for_a_purge`.

@@ -22,3 +22,5 @@ whenever a disk is dead at a start. That would break the promise that a failed d
 a folder that its host no longer finds. `doctor` names the folder meanwhile. `OneThatCannotBeReadShouldCountForAReplicaThatHadLeftIt` shows it, and is expected to fail.
 
 **Later.** A purge can name that folder without waiting for it, and [now does](../unread-folders.md). The test is `OneThatCannotBeReadIsNamedForAReplicaThatHadLeftIt`.
+
+**Ended** in version 0.6. The figure is [unknown](../proved-or-unknown.md) beside such a folder, and neither purges nor lateness wait for it. The test is `AnUnreadFolder.CountsIfItWentBackAndCannotBeRead`.

@@ -4,6 +4,7 @@
 
 #include "admin/sight.h"
 #include "base/checksum.h"
+#include "catalog/layout.h"
 #include "catalog/old_format.h"
 #include "control/lookout.h"
 
@@ -18,12 +19,11 @@ constexpr Duration kLongestPause = 500ms;
 // A node that is there has answered by then, unless this machine is busy with other handshakes.
 constexpr Duration kSuspicion = 200ms;
 
-Task<Result<catalog::Starts>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
+Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
   // First, since the directory keeps its troubles to itself, and stays ready after etcd has gone.
-  Result<catalog::Starts> starts = co_await catalog.ListStarts();
-  if (!starts && starts.error().kind != ErrorKind::kDamaged) co_return starts;
+  NEAP_CO_TRY(co_await catalog.consensus().Get(catalog::layout::kFormat));
   co_await directory.WaitReady();
-  co_return std::move(starts).value_or(catalog::Starts{});
+  co_return {};
 }
 
 }  // namespace
@@ -42,12 +42,9 @@ Cluster::Cluster(io::Runtime& runtime, io::Network& network, io::Consensus& cons
 Task<Result<>> Cluster::Connect(Duration keep_trying) {
   const Uptime deadline = runtime_.Now() + keep_trying;
   while (true) {
-    Result<catalog::Starts> read =
+    const Result<> read =
         co_await io::WithTimeout(runtime_, kConnectLimit, Read(catalog_, directory_));
-    if (read) {
-      starts_ = std::make_shared<catalog::Starts>(*std::move(read));
-      break;
-    }
+    if (read) break;
     if (runtime_.Now() >= deadline) {
       co_return Fail(ErrorKind::kUnavailable, "cannot read the catalog: {}", read.error().message);
     }

@@ -52,9 +52,6 @@ class Cluster {
   [[nodiscard]] catalog::Catalog& catalog() { return catalog_; }
   [[nodiscard]] const catalog::Directory& directory() const { return directory_; }
 
-  // As Connect last read them, so before anything that hosts say from now on. Never null.
-  [[nodiscard]] std::shared_ptr<const catalog::Starts> starts() const { return starts_; }
-
   // Whether the catalog was read, and knows of every seed. If not, it is down or was lost.
   [[nodiscard]] bool directory_complete() const { return directory_complete_; }
   // The directory's nodes or, if it is not complete, also the seeds and those learned of since.
@@ -182,7 +179,6 @@ class Cluster {
   Uptime reported_{};
   catalog::Catalog catalog_;
   catalog::Directory directory_;
-  std::shared_ptr<const catalog::Starts> starts_ = std::make_shared<catalog::Starts>();
   Result<> live_;
   bool directory_complete_ = false;
   std::map<NodeName, catalog::Node> hearsay_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace neap::admin {
 namespace {
@@ -19,6 +20,16 @@ purge::Testimony TestimonyOf(const host::ReplicaReport& report) {
   if (report.places.empty())
     purge::Add(testimony.places, purge::Place::kDisk, report.purged_through);
   return testimony;
+}
+
+// Its first data may be on its way, from a moment that the others have since purged.
+bool AwaitsData(const DatabaseView& view, const NodeName& member) {
+  const auto has_some = [](const auto& each) { return each.second.purged_through.has_value(); };
+  if (Contains(view.away, member) || std::ranges::none_of(view.replicas, has_some)) return false;
+  const auto replica = view.replicas.find(member);
+  return replica == view.replicas.end() ||
+         (!has_some(*replica) && (replica->second.standing != replication::Standing::kCurrent ||
+                                  !Contains(view.record.config.in_sync, member)));
 }
 
 }  // namespace
@@ -128,13 +139,7 @@ purge::Account DatabaseView::Account() const {
     testimonies[holder.host] =
         replica == replicas.end() ? purge::Testimony{} : TestimonyOf(replica->second);
   }
-  if (in_catalog || away.empty()) return {record, testimonies, asked, on_one_machine};
-  // One that is away may have lowered its figure in the catalog, and no other host have heard.
-  catalog::Database doubted = record;
-  for (catalog::Holder& holder : doubted.holders) {
-    if (Contains(away, holder.host)) holder.purged_through = purge::kUnknown;
-  }
-  return {doubted, testimonies, asked, on_one_machine};
+  return {record, testimonies, asked, on_one_machine};
 }
 
 std::string DatabaseView::WhyNotPurged(Instant target) const {
@@ -190,6 +195,20 @@ std::string DatabaseView::WhyOverdue() const {
   return why + (why.empty() ? "" : "; ") +
          "its only clock was set back or can't be checked, as after a reboot, which puts the times "
          "of earlier rewrites in doubt until the next, or a `neap db purge`";
+}
+
+std::string DatabaseView::WhyUnmeasured() const {
+  std::set<std::string> reasons;
+  for (const purge::Line& line : Account().Unmeasured()) {
+    reasons.insert(
+        line.away && line.place == purge::Place::kDisk
+            ? line.host + " is away"
+            : fmt::format("{} can't tell what is in its {}", line.host, NameOf(line.place)));
+  }
+  for (const NodeName& member : Members(record)) {
+    if (AwaitsData(*this, member)) reasons.insert(member + " has yet to get its first data");
+  }
+  return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
 }  // namespace neap::admin

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -18,11 +17,13 @@ struct DatabaseView {
   // False if only hosts know of it.
   bool in_catalog = false;
   Instant asked{};
-  std::shared_ptr<const catalog::Starts> starts;  // Read before the hosts were asked.
   std::map<NodeName, host::ReplicaReport> replicas;
   // Holders that did not answer. One that is in neither list has nothing of it.
   std::vector<NodeName> away;
   bool on_one_machine = false;  // All of the cluster's hosts are.
+  // Only admin/proof.h sets these.
+  Instant proved = purge::kUnknown;
+  std::string why_unknown;
 
   // Whether nothing can be told of what the holder has: it is away, or the folder can't be read.
   [[nodiscard]] bool Unseen(const NodeName& host) const;
@@ -53,13 +54,16 @@ struct DatabaseView {
   // The sum of the two, which is its size as people are told it.
   [[nodiscard]] std::optional<std::uint64_t> TotalBytes() const;
 
-  // How far it is purged. These two are short for the account's.
+  // The figure that reports show. It is kUnknown unless it has been proved.
+  [[nodiscard]] Instant PurgedThrough() const { return proved; }
+  // How far its holders are purged, by this one round of answers.
   [[nodiscard]] purge::Account Account() const;
-  [[nodiscard]] Instant PurgedThrough() const { return Account().Through(); }
   [[nodiscard]] Duration Overdue() const { return Account().Overdue(); }
   // What keeps deletions before `target` on some disk. Empty if nothing does.
   [[nodiscard]] std::string WhyNotPurged(Instant target) const;
   [[nodiscard]] std::string WhyOverdue() const;
+  // Why some holder's answer shows nothing. Empty if each has measured all that it has, or may get.
+  [[nodiscard]] std::string WhyUnmeasured() const;
 };
 
 }  // namespace neap::admin

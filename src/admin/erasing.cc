@@ -4,6 +4,7 @@
 
 #include "admin/clocks.h"
 #include "admin/missed_orders.h"
+#include "admin/proof.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"
@@ -15,62 +16,6 @@ namespace neap::admin {
 namespace {
 
 using catalog::Database;
-
-constexpr std::size_t kNotesAtOnce = 32;
-
-// If it has changed in any other way, a host may have joined it, or found its disk gone back.
-bool AtMostRaised(const Database& seen, Database record) {
-  if (record.version < seen.version || record.holders.size() != seen.holders.size()) return false;
-  for (std::size_t i = 0; i < seen.holders.size(); ++i) {
-    Instant& figure = record.holders[i].purged_through;
-    figure = std::min(figure, seen.holders[i].purged_through);
-  }
-  return record.holders == seen.holders && record.config == seen.config;
-}
-
-bool Noted(const Database& record, Instant reached) {
-  return std::ranges::all_of(record.holders,
-                             [reached](const auto& one) { return one.purged_through >= reached; });
-}
-
-Task<Result<std::optional<Database>>> Raise(Cluster& cluster, const DatabaseView& seen,
-                                            catalog::Starts starts, Instant reached) {
-  const auto raise = [&](Database& record) -> Result<> {
-    if (AtMostRaised(seen.record, record)) purge::NoteReached(record, reached);
-    return {};
-  };
-  co_return co_await io::WithTimeout(
-      cluster.runtime(), kQuickCall,
-      cluster.catalog().UpdateUnlessRestarted(seen.record.id, std::move(starts), raise));
-}
-
-// Whether the view's figure now stands. Fails only if the catalog does not answer.
-Task<Result<bool>> RaiseFigures(Cluster& cluster, const DatabaseView& view) {
-  const purge::Account account = view.Account();
-  const Instant shown = account.ThroughHolders();
-  // An empty database is always purged through now, by clocks that may be wrong.
-  if (!view.in_catalog || account.Behind(shown + 1us).empty() || Noted(view.record, shown))
-    co_return true;
-  catalog::Starts starts;
-  for (const catalog::Holder& holder : view.record.holders) {
-    const bool known = view.starts && view.starts->contains(holder.host);
-    starts[holder.host] = known ? view.starts->at(holder.host) : catalog::Start{};
-  }
-  NEAP_CO_LET(std::optional<Database> record, co_await Raise(cluster, view, starts, shown));
-  if (!record) {
-    // A host has started since the command began, so what it said may be out of date.
-    for (auto& [host, start] : starts) {
-      NEAP_CO_LET(const auto latest, co_await cluster.catalog().LatestStart(host));
-      start = latest.value_or(catalog::Start{});
-    }
-    NEAP_CO_LET(const DatabaseView again, co_await ViewNow(cluster, view.record.id));
-    const auto covered = [&](const catalog::Holder& one) { return starts.contains(one.host); };
-    if (!std::ranges::all_of(again.record.holders, covered)) co_return false;
-    NEAP_CO_LET(record, co_await Raise(cluster, again, starts,
-                                       std::min(shown, again.Account().ThroughHolders())));
-  }
-  co_return record&& Noted(*record, shown);
-}
 
 Task<Result<DatabaseView>> CheckErased(Cluster& cluster, DbId id) {
   NEAP_CO_LET(DatabaseView view, co_await ViewNow(cluster, id));
@@ -100,7 +45,8 @@ bool HasSlicesToRewrite(const DatabaseView& view, Instant target) {
 
 // No time decides for a dropped database: it has no members whose clocks could outvote this one.
 bool Purged(const DatabaseView& view, Instant target) {
-  return view.record.dropped ? view.record.holders.empty() : view.Account().Behind(target).empty();
+  if (view.record.dropped) return view.record.holders.empty();
+  return view.Account().Behind(target).empty() && view.WhyUnmeasured().empty();
 }
 
 Failure NotYetErased(const DatabaseView& view, std::string_view subject) {
@@ -137,7 +83,10 @@ Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted
     }
   }
   const Instant target = wanted.time;
-  if (Purged(view, target)) co_return view;
+  if (Purged(view, target)) {
+    view = co_await Prove(cluster, std::move(view));
+    if (Purged(view, target)) co_return view;
+  }
   if (view.record.dropped) {
     stage = fmt::format("{} holders{}", view.record.holders.size(), BytesToGo(view));
     co_return NotYetErased(view, view.record.name);
@@ -147,7 +96,8 @@ Task<Result<DatabaseView>> CheckPurged(Cluster& cluster, DbId id, Target& wanted
   stage = fmt::format("{} {}{}", places,
                       HasSlicesToRewrite(view, target) ? view.engine()->due_slices : 0,
                       BytesToGo(view));
-  co_return NotYet("{}: {}{}", view.record.name, view.WhyNotPurged(target), BytesToGo(view));
+  co_return NotYet("{}: {}{}", view.record.name,
+                   places > 0 ? view.WhyNotPurged(target) : view.WhyUnmeasured(), BytesToGo(view));
 }
 
 Task<Result<>> CheckNamesakeErased(Cluster& cluster, DbId id) {
@@ -215,8 +165,6 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
 
 }  // namespace
 
-bool Purge::done() const { return Purged(view, target) && elsewhere.namesake_hosts.empty(); }
-
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
     const Database before = record;
@@ -233,27 +181,6 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
 
 Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {
   co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id); });
-}
-
-Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view) {
-  (void)co_await RaiseFigures(cluster, view);
-}
-
-Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view) {
-  if ((co_await RaiseFigures(cluster, view)).value_or(true)) co_return view;
-  Result<DatabaseView> now = co_await ViewNow(cluster, view.record.id);
-  if (!now) co_return view;
-  co_await RecordPurgedThrough(cluster, *now);
-  co_return *std::move(now);
-}
-
-Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey) {
-  if (!survey.catalog) co_return;
-  (void)co_await ForEach(survey.databases.size(), kNotesAtOnce,
-                         [&](std::size_t i) -> Task<Result<>> {
-                           NEAP_CO_TRY(co_await RaiseFigures(cluster, survey.databases[i]));
-                           co_return {};
-                         });
 }
 
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {
@@ -274,17 +201,20 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
   const Instant first = target.time;
   if (wait) {
     NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, found.id, target));
+    purge.reached = true;
   } else {
     purge.view = co_await View(cluster, stored);
     target.Follow(purge.view);
     if (!stored.dropped && !CheckStored(purge.view, stored.version))
       NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(stored)));
+    purge.reached = Purged(purge.view, target.time);
+    purge.view = co_await Prove(cluster, std::move(purge.view));
+    purge.reached = purge.reached && Purged(purge.view, target.time);
   }
   purge.target = target.time;
   const purge::Account account = purge.view.Account();
   const Instant start = account.now() - (cluster.runtime().Now() - began);
   purge.requested = account.TooLate(first) ? std::min(start, first) : first;
-  co_await RecordPurgedThrough(cluster, purge.view);
   NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
   if (wait && !purge.elsewhere.namesake_hosts.empty()) {
     NEAP_CO_TRY(co_await AwaitNamesakes(cluster, found.name));

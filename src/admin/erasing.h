@@ -14,15 +14,6 @@ Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id);
 // database that was dropped already, it only waits.
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
 
-// Notes the view's purged_through in the catalog, if it can. Then a figure that someone has been
-// told still stands when a holder can no longer be asked.
-Task<> RecordPurgedThrough(Cluster& cluster, const DatabaseView& view);
-// The same, for a view that is shown some time after it was taken. If its figure can no longer be
-// noted, as when a holder has died since, it returns a new view.
-Task<DatabaseView> WithStandingFigure(Cluster& cluster, DatabaseView view);
-// The same for each database. It gives up once the catalog fails to answer.
-Task<> RecordPurgedThrough(Cluster& cluster, const Survey& survey);
-
 // It lists the whole catalog, and asks the hosts that may once have held the database. It asks
 // every host if the catalog was ever lost.
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const catalog::Database& record);
@@ -31,10 +22,11 @@ struct Purge {
   Instant requested{};  // It concerns whatever was deleted, overwritten or expired before this.
   Instant target{};     // The same by the database's time, which may be ahead of every clock.
   DatabaseView view;
+  bool reached = false;  // Every holder was past the target, in two rounds of answers.
   purge::Elsewhere elsewhere;
 
   // It has left every holder, and so has any earlier database of this name.
-  [[nodiscard]] bool done() const;
+  [[nodiscard]] bool done() const { return reached && elsewhere.namesake_hosts.empty(); }
 };
 
 // Stores the request, which the replicas then carry out. With `wait`, returns once it is done, even

@@ -98,6 +98,19 @@ std::string Blindness(const Survey& survey) {
                      survey.marks.rebuilt ? "has lacked" : "can't tell of", SinceRebuild(survey));
 }
 
+std::string RemovedUnheard(const Survey& survey) {
+  std::vector<NodeName> hosts;
+  for (const purge::Unread& unread : survey.unread) {
+    if (unread.why == purge::Unread::Why::kRemoved && survey.marks.unheard.contains(unread.host))
+      hosts.push_back(unread.host);
+  }
+  if (hosts.empty()) return "";
+  return fmt::format(
+      "the disks of {} were removed unread, and until they are wiped may have databases that the "
+      "catalog has lacked{}",
+      fmt::join(hosts, ", "), SinceRebuild(survey));
+}
+
 Failure NoSuchDatabase(const Survey& survey, const std::string& name) {
   if (std::ranges::any_of(survey.databases, [&](const DatabaseView& view) {
         return view.record.name == name && !view.record.dropped && !view.in_catalog;
@@ -119,12 +132,12 @@ Task<Result<purge::Kinship>> TraceKinship(Cluster& cluster, const Survey& survey
                           .lost = survey.marks.rebuilt || !survey.marks.reserved.empty(),
                           .rebuilt = survey.marks.rebuilt,
                           .upgraded = survey.marks.upgraded,
-                          .blindness = Blindness(survey)});
+                          .blindness = {Blindness(survey), RemovedUnheard(survey)}});
   for (const DatabaseView& view : survey.databases) {
     kinship.Add(view.record, view.in_catalog || !survey.catalog);
   }
   for (const catalog::Database& record : survey.erased) kinship.Add(record);
-  NEAP_CO_TRY(co_await AddUnread(cluster, survey, kinship));
+  AddUnread(cluster, survey, kinship);
   if (!survey.catalog) co_return kinship;
   NEAP_CO_LET(auto backups, co_await catalog::ListBackups(cluster.catalog().consensus(), {}));
   for (catalog::Backup& backup : backups) kinship.Add(std::move(backup));

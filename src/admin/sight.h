@@ -22,6 +22,10 @@ namespace neap::admin {
 // Why there may be databases that the survey lacks, and since when. Empty if there can be none.
 [[nodiscard]] std::string Blindness(const Survey& survey);
 
+// A rebuild did without some hosts, which were then removed, and are not known to be wiped. The
+// catalog no longer waits for their databases, but those may lie there still. Empty if none was.
+[[nodiscard]] std::string RemovedUnheard(const Survey& survey);
+
 // Names that a rebuild keeps for databases of which no host that answered knows.
 [[nodiscard]] std::vector<std::string> FrozenOutOfSight(const Survey& survey);
 

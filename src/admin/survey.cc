@@ -7,6 +7,7 @@
 #include "admin/missed_orders.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
+#include "admin/unread.h"
 #include "catalog/whereabouts.h"
 #include "purge/elsewhere.h"
 
@@ -98,6 +99,7 @@ struct Recollection {
 
 Task<Result<>> ReadCatalog(Cluster& cluster, Survey& survey, Views& views) {
   NEAP_CO_LET(survey.marks, co_await cluster.catalog().ReadMarks());
+  NEAP_CO_LET(survey.unread, co_await ReadUnread(cluster, survey.marks));
   NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
   for (Database& record : records) {
     const DbId id = record.id;
@@ -133,6 +135,38 @@ void File(Survey& survey, DatabaseView view) {
   } else if (view.in_catalog) {
     survey.erased.push_back(std::move(view.record));
   }
+}
+
+Task<> AskForDatabases(Cluster& cluster, Survey& survey) {
+  Views views;
+  if (survey.catalog) survey.catalog = co_await ReadCatalog(cluster, survey, views);
+  survey.taken = cluster.runtime().WallTime();
+  (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
+    return AskForReplicas(cluster, survey.hosts[i], views);
+  });
+  if (survey.catalog) survey.catalog = co_await ReadNewcomers(cluster, views);
+
+  std::set<NodeName> answered;
+  std::set<NodeName> unsure;
+  std::set<std::string> machines;
+  for (const HostView& host : survey.hosts) {
+    machines.insert(MachineOf(host.node));
+    if (host.report) answered.insert(host.node.name);
+    if (host.report && host.report->has_unread_folder) unsure.insert(host.node.name);
+  }
+  for (auto& [id, view] : views) {
+    if (view.record.version == 0) continue;
+    view.asked = survey.taken;
+    view.on_one_machine = machines.size() <= 1;
+    for (const catalog::Holder& holder : view.record.holders) {
+      const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
+      if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
+    }
+    File(survey, std::move(view));
+  }
+  std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
+    return std::tie(view.record.name, view.record.created);
+  });
 }
 
 }  // namespace
@@ -234,39 +268,17 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
 
 Task<Survey> SurveyFleet(Cluster& cluster) {
   Survey survey = co_await SurveyNodes(cluster);
-  const auto starts = cluster.starts();
-  Views views;
-  if (survey.catalog) survey.catalog = co_await ReadCatalog(cluster, survey, views);
-  survey.taken = cluster.runtime().WallTime();
-  (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
-    return AskForReplicas(cluster, survey.hosts[i], views);
-  });
-  if (survey.catalog) survey.catalog = co_await ReadNewcomers(cluster, views);
-
-  std::set<NodeName> answered;
-  std::set<NodeName> unsure;
-  std::set<std::string> machines;
-  for (const HostView& host : survey.hosts) {
-    machines.insert(MachineOf(host.node));
-    if (host.report) answered.insert(host.node.name);
-    if (host.report && host.report->has_unread_folder) unsure.insert(host.node.name);
-  }
-  for (auto& [id, view] : views) {
-    if (view.record.version == 0) continue;
-    view.asked = survey.taken;
-    view.starts = starts;
-    view.on_one_machine = machines.size() <= 1;
-    for (const catalog::Holder& holder : view.record.holders) {
-      const bool unseen = unsure.contains(holder.host) && !view.replicas.contains(holder.host);
-      if (unseen || !answered.contains(holder.host)) view.away.push_back(holder.host);
-    }
-    File(survey, std::move(view));
-  }
-  std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
-    return std::tie(view.record.name, view.record.created);
-  });
+  co_await AskForDatabases(cluster, survey);
   if (survey.catalog) survey.catalog = co_await ReadMissedOrders(cluster, survey);
   co_await CheckReach(cluster, survey);
+  co_return survey;
+}
+
+Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier) {
+  Survey survey = earlier;
+  survey.databases.clear();
+  survey.erased.clear();
+  co_await AskForDatabases(cluster, survey);
   co_return survey;
 }
 
@@ -327,7 +339,6 @@ Task<DatabaseView> View(Cluster& cluster, Database record) {
   DatabaseView view{.record = std::move(record),
                     .in_catalog = true,
                     .asked = cluster.runtime().WallTime(),
-                    .starts = cluster.starts(),
                     .on_one_machine = catalog::OnOneMachine(cluster.nodes())};
   std::set<NodeName> asked;
   // An answer may bring a newer record, with a holder that has yet to be asked.

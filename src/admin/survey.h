@@ -11,6 +11,7 @@
 #include "admin/cluster.h"
 #include "admin/database_view.h"
 #include "pool/stats.h"
+#include "purge/former_holders.h"
 
 namespace neap::admin {
 
@@ -57,6 +58,8 @@ struct Survey {
   // The rest of the catalog's records.
   std::vector<catalog::Database> erased;
   catalog::Marks marks;
+  // The folders that the catalog shows to be out of their hosts' sight.
+  std::vector<purge::Unread> unread;
   // Databases whose hosts have a record from before a noted order. See missed_orders.h.
   std::map<std::pair<DbId, Order>, std::uint64_t> missed;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
@@ -66,6 +69,8 @@ struct Survey {
 // These connect by themselves. The first leaves out the databases.
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
+// Reads the records and asks for the replicas anew, but waits for no host that was silent.
+Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier);
 // Asks no host, unless the catalog may lack some database.
 Task<Result<Survey>> SurveyCatalog(Cluster& cluster);
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name,

@@ -1,6 +1,7 @@
 #include "admin/unread.h"
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/layout.h"
 
@@ -45,7 +46,24 @@ Task<Result<>> EditHistory(Cluster& cluster, NodeName host, Change change) {
 
 }  // namespace
 
-Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship& kinship) {
+Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const catalog::Marks& marks) {
+  NEAP_CO_LET(const auto histories,
+              co_await catalog::ListFolderHistories(cluster.catalog().consensus()));
+  const catalog::Directory& directory = cluster.directory();
+  std::set<purge::Unread> unread;
+  for (const auto& [host, history] : histories) {
+    for (purge::Unread& folders : purge::UnreadOf(host, history, directory.Find(host) != nullptr))
+      unread.insert(std::move(folders));
+  }
+  // A rebuild did without these, and their histories were lost with the catalog.
+  for (const NodeName& host : marks.unheard) {
+    if (directory.Find(host) == nullptr)
+      unread.insert({host, directory.Removed(host) ? kRemoved : kSilent});
+  }
+  co_return std::vector(unread.begin(), unread.end());
+}
+
+void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kinship) {
   for (const HostView& host : survey.hosts) {
     // A whole catalog lacks only those that have never run.
     if (survey.catalog && !cluster.directory().Knows(host.node.name)) continue;
@@ -55,15 +73,7 @@ Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship&
     for (const auto& [host, replica] : view.replicas)
       AddIfUncounted(kinship, view.record, host, replica);
   }
-  if (!survey.catalog) co_return {};
-  NEAP_CO_LET(const auto histories,
-              co_await catalog::ListFolderHistories(cluster.catalog().consensus()));
-  for (const auto& [host, history] : histories) {
-    const bool listed = cluster.directory().Find(host) != nullptr;
-    for (purge::Unread& unread : purge::UnreadOf(host, history, listed))
-      kinship.Add(std::move(unread));
-  }
-  co_return {};
+  for (const purge::Unread& unread : survey.unread) kinship.Add(unread);
 }
 
 Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record,
@@ -99,6 +109,7 @@ Task<Result<std::vector<KnownFolder>>> NoteRemoval(Cluster& cluster, NodeName ho
     // Its next start clears `removed_unread`, and only these then show what it has not found.
     for (const catalog::FolderId id : last_used) history.folders.push_back({id});
   }));
+  if (read) NEAP_CO_TRY(co_await cluster.catalog().SetUnheard(host, false));
   co_return clean;
 }
 
@@ -116,7 +127,9 @@ Task<Result<>> ForgetClean(Cluster& cluster, NodeName host, std::vector<KnownFol
 }
 
 Task<Result<>> ForgetFolders(Cluster& cluster, NodeName host) {
-  return EditHistory(cluster, std::move(host), [](FolderHistory& history) { history = {}; });
+  NEAP_CO_TRY(co_await cluster.catalog().SetUnheard(host, false));
+  co_return co_await EditHistory(cluster, std::move(host),
+                                 [](FolderHistory& history) { history = {}; });
 }
 
 }  // namespace neap::admin

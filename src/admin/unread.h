@@ -6,8 +6,11 @@
 
 namespace neap::admin {
 
-// Those that the catalog shows, and those of the hosts that the survey asked.
-Task<Result<>> AddUnread(Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
+// Those that the catalog shows.
+Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const catalog::Marks& marks);
+
+// The survey's, and those of the hosts that it asked.
+void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
 
 // For a survey that asked no host: asks those that may once have held this one database.
 Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);

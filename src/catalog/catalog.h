@@ -75,9 +75,8 @@ class Catalog {
                              std::vector<io::Consensus::Item> conditions = {});
   // Reads, changes and swaps, until that applies or the change changes nothing.
   Task<Result<Database>> Update(DbId id, Change<Database> change);
-  // The same, for a change that rests on what hosts have said of their disks since these `starts`
-  // were read. One that has started again may be on an older disk, and has compared that only with
-  // the record as it was. So then nothing changes, however late the swap comes, and this is absent.
+  // The same, for a change that is made on behalf of these `starts`. If one of their hosts has
+  // started again, nothing changes, however late the swap comes, and this is absent.
   Task<Result<std::optional<Database>>> UpdateUnlessRestarted(DbId id, Starts starts,
                                                               Change<Database> change);
 

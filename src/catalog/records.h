@@ -45,7 +45,9 @@ struct Holder {
   static constexpr std::size_t kFieldsInV1 = 2;
 
   NodeName host;
-  Instant purged_through{};  // A time that it is known to have reached, for when it can't be asked.
+  // A time that it once reached. Its lateness goes by this while it can't be asked. No claim does,
+  // since its disk may have gone back.
+  Instant purged_through{};
   // Once it has left the in-sync set, a time that it has not passed. See purge/holders.h.
   std::optional<Instant> purged_at_most;
 
@@ -58,6 +60,15 @@ struct FormerHolder {
   std::uint64_t seat = 0;  // A hash of the folder's id and its place. Zero if it had no id.
 
   bool operator==(const FormerHolder&) const = default;
+};
+
+// History, which no later fault makes false: at one time, every folder that held or had held a
+// database was read, and was purged through another. Both are times of day. See admin/proof.h.
+struct PurgeProof {
+  Instant at{};
+  Instant purged_through{};
+
+  bool operator==(const PurgeProof&) const = default;
 };
 
 struct PasswordHash {
@@ -97,6 +108,7 @@ struct Database {
   static constexpr std::size_t kFieldsInV1 = 13;
   static constexpr std::size_t kFieldsInV2 = 16;
   static constexpr std::size_t kFieldsInV3 = 18;
+  static constexpr std::size_t kFieldsInV5 = 19;
 
   DbId id{};
   std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
@@ -131,6 +143,8 @@ struct Database {
 
   // Absent unless it is sure to have them all, so then any folder may have held the database.
   std::optional<std::vector<FormerHolder>> former_holders;
+
+  std::optional<PurgeProof> last_proved;
 
   bool operator==(const Database&) const = default;
 };

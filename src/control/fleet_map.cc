@@ -28,28 +28,16 @@ void FleetMap::Set(const catalog::Database& record) {
   SetWanted(record.id, Indexes(record.wanted));
   database.in_sync = Indexes(record.config.in_sync);
   database.version = record.version;
-  // A host that has rejoined was not among those that were seen, and nor was a disk that went back.
-  Instant noted = Instant::max();
-  for (const catalog::Holder& holder : record.holders)
-    noted = std::min(noted, holder.purged_through);
-  const bool taken_back = noted < std::exchange(database.noted_through, noted);
-  if (record.removed.size() < std::exchange(database.removed_hosts, record.removed.size()) ||
-      taken_back) {
-    database.purged_through = {};
-  }
   database.pinned = record.pinned;
   database.settled = Settled(record);
   database.has_former_holder = record.holders.size() > record.wanted.size();
+  // That one is not among those that report.
+  if (database.has_former_holder) database.purged_through = {};
 }
 
 void FleetMap::SetWanted(DbId id, HostList wanted) {
   Database& database = databases_[id];
   if (database.wanted == wanted) return;
-  // Nobody watches for the restarts of a host that has left, so what it reported no longer counts.
-  if (std::ranges::any_of(database.wanted,
-                          [&](HostIndex host) { return std::ranges::count(wanted, host) == 0; })) {
-    database.purged_through = {};
-  }
   Discount(id, database);
   database.wanted = std::move(wanted);
   database.settled = false;
@@ -71,11 +59,6 @@ void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nea
   host.peers = std::move(peers);
 }
 
-void FleetMap::ForgetPurges(const NodeName& host) {
-  hosts_[Index(host)].start.reset();
-  for (const DbId id : hosts_[Index(host)].databases) databases_.at(id).purged_through = {};
-}
-
 void FleetMap::BeginRound() {
   for (auto& [id, database] : databases_) {
     database.has_survivor = false;
@@ -84,11 +67,8 @@ void FleetMap::BeginRound() {
   }
 }
 
-void FleetMap::SetUsage(const NodeName& host, const Usage& usage,
-                        const std::optional<catalog::Start>& start) {
+void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
   const HostIndex index = Index(host);
-  if (hosts_[index].start != start) ForgetPurges(host);
-  hosts_[index].start = start;
   hosts_[index].nearly_full = usage.nearly_full;
   hosts_[index].capacity_bytes = usage.capacity_bytes;
   hosts_[index].misfits.clear();

@@ -34,8 +34,6 @@ class FleetMap {
     std::optional<std::uint64_t> capacity_bytes;
     std::set<DbId> misfits;  // They are wanted here, and don't fit.
     std::set<DbId> unsound;  // It has no sound replica of them, whatever their records say.
-    // Its latest start, as read before it was asked for the figures that its databases have here.
-    std::optional<catalog::Start> start;
 
     std::set<DbId> databases;
     std::size_t replicas = 0;  // Those, and any that SetLoad told of.
@@ -53,8 +51,6 @@ class FleetMap {
     bool pinned = false;
     bool settled = false;
     bool has_former_holder = false;
-    Instant noted_through{};  // The least in its record.
-    std::size_t removed_hosts = 0;
     // The latest time that all of its replicas were seen to have purged through, in one round.
     Instant purged_through{};
 
@@ -74,13 +70,9 @@ class FleetMap {
   // In place of the records that a host has now. Call it before any Set.
   void SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full);
 
-  // What was seen of its databases' purging may no longer hold, if it has restarted on an old disk.
-  void ForgetPurges(const NodeName& host);
-
   // A round of usage reports is BeginRound, then SetUsage for each host that answered.
   void BeginRound();
-  void SetUsage(const NodeName& host, const Usage& usage,
-                const std::optional<catalog::Start>& start = std::nullopt);
+  void SetUsage(const NodeName& host, const Usage& usage);
 
   [[nodiscard]] HostIndex Index(const NodeName& host);
   [[nodiscard]] HostList Indexes(const std::vector<NodeName>& hosts);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "control/starts.h"
 #include "purge/holders.h"
 #include "replication/timing.h"
 
@@ -112,22 +111,10 @@ Task<> Registrar::NoteFigures() {
 
 Task<> Registrar::NoteFigure(DbId id) {
   const FleetMap::Database seen = map_.databases().at(id);
-  catalog::Starts starts;
-  for (const HostIndex index : seen.wanted) {
-    const auto& host = map_.hosts()[index];
-    if (!host.start) co_return map_.ForgetPurges(host.name);
-    starts[host.name] = *host.start;
-  }
-  const auto raise = [&seen](Database& record) -> Result<> {
+  (void)co_await catalog_.Update(id, [&seen](Database& record) -> Result<> {
     if (record.version == seen.version) purge::NoteReached(record, seen.purged_through);
     return {};
-  };
-  const auto noted = co_await catalog_.UpdateUnlessRestarted(id, starts, raise);
-  if (!noted || *noted) co_return;
-  for (const auto& [host, start] : starts) {
-    const std::optional<catalog::Start> latest = co_await ReadStart(runtime_, catalog_, host);
-    if (latest && latest != start) map_.ForgetPurges(host);
-  }
+  });
 }
 
 }  // namespace neap::control

@@ -1,8 +1,8 @@
 // control/registrar.h: the controller's care of what the catalog says about purging.
 //
 // It strikes off holders that have been removed from the cluster, whenever and however they came to
-// be holders, and takes them back if they rejoin. And it notes each database's purged_through about
-// once an interval, since that is all there is to report while its hosts can't be asked.
+// be holders, and takes them back if they rejoin. And about once an interval it notes how far each
+// database's holders have come, since the lateness of one that can't be asked goes by that.
 #pragma once
 
 #include <map>

@@ -7,7 +7,6 @@
 
 #include "base/rare.h"
 #include "control/placement.h"
-#include "control/starts.h"
 
 namespace neap::control {
 namespace {
@@ -130,7 +129,6 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
-  if (up && news) map_.ForgetPurges(host.name);
   if (!up) NoteAbsence(host.name, news);
   // It says that its disk has failed, so there is no return to wait for.
   if (!up && pong.error().kind == ErrorKind::kSystem) {
@@ -162,11 +160,7 @@ Task<> Steward::GatherUsage() {
     if (node.role == catalog::Role::kHost && !away_since_.contains(name)) hosts.push_back(node);
   }
   std::vector<Result<Usage>> usages(hosts.size());
-  std::vector<std::optional<catalog::Start>> starts(hosts.size());
   (void)co_await ForEach(hosts.size(), kUsagesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    const HostIndex host = map_.Index(hosts[i].name);
-    starts[i] = map_.hosts()[host].start;
-    if (!starts[i]) starts[i] = co_await ReadStart(runtime_, catalog_, hosts[i].name);
     usages[i] =
         co_await dialer_.Call(rpc::Peer{hosts[i].peer, hosts[i].name}, GetUsage{}, kUsageLimit);
     co_return {};
@@ -179,7 +173,7 @@ Task<> Steward::GatherUsage() {
         unrelieved_ = map_.databases().size();
       }
       NoteUnheard(hosts[i], *usages[i]);
-      map_.SetUsage(hosts[i].name, *usages[i], starts[i]);
+      map_.SetUsage(hosts[i].name, *usages[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
     }
@@ -213,27 +207,24 @@ Task<> Steward::WatchWhileDeaf(catalog::Node host) {
   deaf_.erase(host.name);
 }
 
-// A host that is away counts as purged only through the time in the catalog, which may be ancient.
+// The lateness of a host that is away goes by the time in the catalog, which may be ancient.
 Task<> Steward::RecordLastPurges(NodeName host) {
   // As of now: soon it may be replaced, and the others purge on without it.
   std::map<DbId, Instant> times;
   const HostIndex index = map_.Index(host);
   for (const DbId id : map_.hosts()[index].databases)
     times[id] = map_.databases().at(id).purged_through;
-  const std::optional<catalog::Start> start = map_.hosts()[index].start;
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
-    if (!start || !away_since_.contains(host)) break;
+    if (!away_since_.contains(host)) break;
     const auto raise = [&](catalog::Database& record) -> Result<> {
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
       }
       return {};
     };
-    const catalog::Starts starts{{host, *start}};
-    const auto noted = co_await catalog_.UpdateUnlessRestarted(id, starts, raise);
-    if (noted && !*noted) break;
+    (void)co_await catalog_.Update(id, raise);
   }
 }
 

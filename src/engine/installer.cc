@@ -87,13 +87,16 @@ Task<Result<std::vector<Runs>>> CutOnto(const Context& context, Runs late,
                                         const Rewritten& rewritten) {
   NEAP_CO_TRY(co_await OpenAll(late));
   std::vector<Runs> stacks = rewritten.stacks;
+  // As for the rewrite's outputs, nothing but a commit shows that these are any cleaner.
+  Instant floor = Instant::max();
+  for (const SliceRef& slice : rewritten.slices)
+    floor = std::min(floor, slice->state.purged_through);
   std::vector<Task<Result<>>> tasks;
   for (std::size_t i = 0; i < stacks.size(); ++i) {
     table::KeyRange bounds;
     if (i > 0) bounds.start = rewritten.outputs[i]->summary().first_key;
     if (i + 1 < stacks.size()) bounds.end = rewritten.outputs[i + 1]->summary().first_key;
-    tasks.push_back(
-        Restack(context, stacks[i], rewritten.state.purged_through, late, std::move(bounds)));
+    tasks.push_back(Restack(context, stacks[i], floor, late, std::move(bounds)));
   }
   NEAP_CO_TRY(co_await RunSideBySide(tasks));
   co_return stacks;

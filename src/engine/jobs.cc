@@ -211,11 +211,13 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const Runs inputs = reservation->inputs();
   NEAP_CO_TRY(co_await AwaitRepairs(inputs));
   const FamilyIndex family = slices.front()->family;
+  // The outputs have their inputs' floor until their edit is logged. A later primary may have
+  // committed deletes from before this moment, and this one not know that it was deposed.
   pool::Job job{.plan = {table::Plan::Kind::kRewrite,
                          ToExpiry(context_.journal.KeyTime(reservation->moment.time)),
                          context_.settings.compression,
                          CutBytesFor(context_, cause, inputs, tree_.size_bytes())},
-                .floor = reservation->moment.time};
+                .floor = Instant::max()};
   slices.clear();
   std::vector<schedule::SliceState> states;
   Instant due = Instant::max();
@@ -223,6 +225,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   for (const Reservation::Held& held : reservation->held) {
     slices.push_back(held.slice);
     states.push_back(held.state);
+    job.floor = std::min(job.floor, held.state.purged_through);
     job.slices.push_back(Inputs(held.runs));
     const schedule::Steering steering = SteeringOf(context_, family);
     due = std::min(due, steering.Due(held.state));
@@ -317,7 +320,7 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
       .claim = ClaimFor(schedule::Share::kRewrite, SteeringOf(context_, slice->family).Due(state)),
       .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.journal.KeyTime(moment)),
                context_.settings.compression, kUnsplitBytes},
-      .floor = through};
+      .floor = state.purged_through};
   job.slices = {Inputs(offered)};
   job.reason = {pool::Purpose::kPeriodic, through - state.purged_through};
   job.behind = context_.shared.runtime.Now();

@@ -115,6 +115,7 @@ enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
 struct ReplicaReport {
   static constexpr std::size_t kFieldsInV3 = 23;
   static constexpr std::size_t kFieldsInV4 = 24;
+  static constexpr std::size_t kFieldsInV5 = 25;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -128,7 +129,7 @@ struct ReplicaReport {
   std::uint64_t bytes = 0;  // Of the files in its manifest.
   std::uint64_t missing_files = 0;
   // Nothing deleted before this is on the host's disk. Absent if none of the tenant's data is. It
-  // dips, even to Instant{}, while files of unknown age come or go; any earlier figure still holds.
+  // dips, even to Instant{}, while files of unknown age come or go.
   std::optional<Instant> purged_through;
   std::optional<engine::EngineReport> engine;  // From a primary that has started.
   std::uint64_t stored_files = 0;  // In its manifest or not, so it shows how far a clone has come.
@@ -146,6 +147,8 @@ struct ReplicaReport {
   // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
   bool unchecked = false;
   std::vector<clock::Leap> leaps;  // Of the only machine's clock. From format 5.
+  // Its host has yet to tell the catalog of its folders, so it may have left one behind.
+  bool folders_untold = false;
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

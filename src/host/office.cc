@@ -76,7 +76,8 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
                        .bytes_to_go = context.files.errands().BytesToGo(store.id()),
                        .lack_of_room = store.holdings().lack_of_room(),
                        .condition = context.condition,
-                       .stored_version = store.stored_version()};
+                       .stored_version = store.stored_version(),
+                       .folders_untold = !context.commons.roll_called};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;

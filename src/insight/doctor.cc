@@ -209,12 +209,45 @@ void CheckFolders(const Survey& survey, Findings& findings) {
       "ID`.");
 }
 
+bool MayHaveHeldAny(const Survey& survey, const purge::Unread& unread) {
+  return std::ranges::any_of(
+      survey.databases, [&](const DatabaseView& view) { return unread.Concerns(view.record); });
+}
+
+void CheckRemovedHosts(const Survey& survey, Findings& findings) {
+  std::set<NodeName> hosts;
+  for (const DatabaseView& view : survey.databases) {
+    for (const catalog::Holder& entry : view.record.removed) {
+      if (!purge::FormerFolder::Of(entry)) hosts.insert(entry.host);
+    }
+  }
+  for (const purge::Unread& unread : survey.unread) {
+    if (unread.why == purge::Unread::Why::kRemoved &&
+        (survey.marks.unheard.contains(unread.host) || MayHaveHeldAny(survey, unread)))
+      hosts.insert(unread.host);
+  }
+  Suspects removed;
+  for (const NodeName& host : hosts) {
+    removed.Add(
+        host, 0, Severity::kWarning,
+        fmt::format("{} was removed with its disks unread, so no purge reaches what lies there.",
+                    host));
+  }
+  removed.Report(findings, "removed host",
+                 "Wipe or destroy its disks, and run `neap host remove HOST --wiped`. Until then, "
+                 "how far its databases are purged is unknown.");
+}
+
 void CheckFormerFolders(const Survey& survey, Findings& findings) {
   std::map<purge::FormerFolder, std::size_t> databases;
   for (const DatabaseView& view : survey.databases) {
     for (const catalog::Holder& entry : view.record.removed) {
       if (const auto folder = purge::FormerFolder::Of(entry)) ++databases[*folder];
     }
+  }
+  for (const purge::Unread& unread : survey.unread) {
+    if (unread.why == purge::Unread::Why::kLeft && MayHaveHeldAny(survey, unread))
+      databases.try_emplace({unread.host, unread.folder});
   }
   Suspects former;
   for (const auto& [folder, count] : databases) {
@@ -432,6 +465,7 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);
   CheckFormerFolders(survey, findings);
+  CheckRemovedHosts(survey, findings);
   CheckHerds(survey, health, findings);
   std::ranges::move(CheckSchedule(survey, health.fullness().value_or(0)),
                     std::back_inserter(findings));

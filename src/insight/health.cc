@@ -133,8 +133,7 @@ Trouble Silence(const NodeName& name, std::string_view error) {
 bool FreshCopy(const DatabaseView& view) {
   const purge::Account account = view.Account();
   const Instant created = view.record.created;
-  return account.ThroughHolders() < created &&
-         account.now() < created + view.record.settings.interval;
+  return account.Reached() < created && account.now() < created + view.record.settings.interval;
 }
 
 Purge PurgeOf(const DatabaseView& view) {

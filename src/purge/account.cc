@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "purge/former_folders.h"
 #include "schedule/measures.h"
 
 namespace neap::purge {
@@ -33,15 +32,11 @@ bool Unchecked(const std::map<NodeName, Testimony>& testimonies, bool one_clock)
   return one_clock;
 }
 
-bool IsUnknownFolder(const catalog::Holder& entry) {
-  return entry.purged_through == kUnknown && FormerFolder::Of(entry);
-}
-
 }  // namespace
 
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
                  Instant asked, bool on_one_machine)
-    : unknown_folder_(std::ranges::any_of(record.removed, IsUnknownFolder)),
+    : last_proved_(record.last_proved),
       created_(record.created),
       interval_(record.settings.interval) {
   if (record.undated_purges > 0) undated_ = record.settings.purge_before;
@@ -80,8 +75,7 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   // A copy that has yet to get its first data will get its source's old deletions too.
   const bool unseeded = record.origin && record.config.in_sync.empty() && !record.dropped;
   for (const auto& [host, noted, at_most] : record.holders) {
-    // The catalog has a time of day, unless the fast clock gave it.
-    const Instant recorded = noted > setback_.until ? noted + setback_.offset : noted;
+    const Instant recorded = ByDatabaseTime(noted);
     const auto testimony = testimonies.find(host);
     const bool silent = testimony == testimonies.end();
     if (silent ||
@@ -91,11 +85,9 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
     } else if (unseeded) {
       lines_.push_back({.host = host, .through = recorded});
     } else {
-      // What the host has measured counts even if it is behind the catalog's figure: its disk may
-      // have gone back.
       for (const auto& [place, through] : testimony->second.places) {
         lines_.push_back(through == kUnknown ? Line{host, place, false, recorded}
-                                             : Line{host, place, false, through, through});
+                                             : Line{host, place, false, through, through, true});
       }
     }
   }
@@ -103,6 +95,10 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
 
 Instant Account::Proved(const Line& line) const {
   return unchecked_ || Ahead(line.through) ? kUnknown : setback_.Discount(line.through);
+}
+
+Instant Account::ByDatabaseTime(Instant noted) const {
+  return noted > setback_.until ? noted + setback_.offset : noted;
 }
 
 Instant Account::LessLeaps(Instant through) const {
@@ -128,15 +124,33 @@ bool Account::AnyDiscounted() const {
   });
 }
 
-Instant Account::Through() const { return unknown_folder_ ? kUnknown : ThroughHolders(); }
+std::vector<Line> Account::Unmeasured() const {
+  std::vector<Line> lines = lines_;
+  std::erase_if(lines, [](const Line& line) { return line.measured; });
+  return lines;
+}
 
-Instant Account::ThroughHolders() const {
+Instant Account::Through() const { return Unmeasured().empty() ? Reached() : kUnknown; }
+
+Instant Account::Through(const NodeName& host) const {
+  return std::ranges::count(Unmeasured(), host, &Line::host) == 0 ? Reached(host) : kUnknown;
+}
+
+std::optional<catalog::PurgeProof> Account::LastProved() const {
+  if (!last_proved_) return std::nullopt;
+  const Instant through =
+      LessLeaps(Proved({.through = ByDatabaseTime(last_proved_->purged_through)}));
+  if (through <= kUnknown) return std::nullopt;
+  return catalog::PurgeProof{last_proved_->at, through};
+}
+
+Instant Account::Reached() const {
   Instant least = now_;
   for (const Line& line : lines_) least = std::min(least, Proved(line));
   return LessLeaps(least);
 }
 
-Instant Account::Through(const NodeName& host) const {
+Instant Account::Reached(const NodeName& host) const {
   Instant least = now_;
   for (const Line& line : lines_) {
     if (line.host == host) least = std::min(least, Proved(line));

@@ -1,7 +1,8 @@
 // purge/account.h: how far a database is purged, over all of the hosts that may hold any of it.
 //
-// Every report of that figure comes from here. It errs in one direction only: a time is claimed if
-// it is proved, and lateness if it is certain. What lies between is in doubt, and says so.
+// It errs in one direction only. A time is claimed if every place has just been measured, and
+// lateness if it is certain. What lies between is in doubt, and says so. An account is of one round
+// of answers from the holders; admin/proof.h adds what a report needs besides.
 #pragma once
 
 #include <map>
@@ -31,11 +32,12 @@ struct Line {
   NodeName host;
   Place place = Place::kDisk;
   bool away = false;
-  // The place is purged at least this far. Where the host can't say, it is the catalog's figure,
-  // which may be as old as the database.
+  // How far the place is purged. Where the host can't say, it is the time that the catalog noted,
+  // which may be as old as the database, and which proves nothing of the present.
   Instant through{};
   // And no further than this, if that is known.
   std::optional<Instant> at_most;
+  bool measured = false;
 };
 
 class Account {
@@ -58,12 +60,18 @@ class Account {
   // Whether a figure counts for less than it says, because a clock was set back, or may have been.
   [[nodiscard]] bool AnyDiscounted() const;
 
-  // Whatever was deleted, overwritten or expired before this time has left every holder, or one.
-  [[nodiscard]] Instant ThroughHolders() const;
-  [[nodiscard]] Instant Through(const NodeName& host) const;
-  // The database's figure. It is the holders', unless a folder that no host answers for may have
-  // anything at all, as the original of a copy may.
+  // Whatever was deleted, overwritten or expired before this time is on no holder, or not on one.
+  // It is kUnknown unless each place has been measured.
   [[nodiscard]] Instant Through() const;
+  [[nodiscard]] Instant Through(const NodeName& host) const;
+  [[nodiscard]] std::vector<Line> Unmeasured() const;
+  // The same two, with the noted times for what has not been. They are history, and no claim.
+  [[nodiscard]] Instant Reached() const;
+  [[nodiscard]] Instant Reached(const NodeName& host) const;
+  // The record's, less what has since been learned of the clock that it went by.
+  [[nodiscard]] std::optional<catalog::PurgeProof> LastProved() const;
+  // No holder has anything, so it is always purged through now.
+  [[nodiscard]] bool empty() const { return lines_.empty(); }
   // The places that may still hold something that was deleted before `target`, by the database's
   // time. For a request that no primary has dated, that is all of them.
   [[nodiscard]] std::vector<Line> Behind(Instant target) const;
@@ -78,6 +86,8 @@ class Account {
 
  private:
   [[nodiscard]] Instant Proved(const Line& line) const;
+  // The catalog has a time of day, unless the fast clock gave it.
+  [[nodiscard]] Instant ByDatabaseTime(Instant noted) const;
   // Lateness is a difference between two readings of one clock, so only claims allow for leaps.
   [[nodiscard]] Instant LessLeaps(Instant through) const;
   [[nodiscard]] Duration Lateness(Instant through, Instant time) const;
@@ -91,7 +101,7 @@ class Account {
   clock::Setback setback_;
   std::vector<std::vector<clock::Leap>> leaps_;  // As each host saw them.
   bool unchecked_ = false;  // Its times go by one clock, and no holder that answered can check it.
-  bool unknown_folder_;
+  std::optional<catalog::PurgeProof> last_proved_;
   std::optional<Instant> undated_;
   Instant created_;
   Duration interval_;

@@ -219,7 +219,16 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
         "it descends from the backup of a database that the catalog has no record of, whose "
         "other backups and copies are unknown");
   }
-  if (!gaps_.blindness.empty()) unknown.push_back(gaps_.blindness);
+  for (const std::string& clause : gaps_.blindness) {
+    if (!clause.empty()) unknown.push_back(clause);
+  }
+}
+
+Elsewhere Kinship::UnreadOf(const catalog::Database& record) const {
+  Elsewhere elsewhere;
+  AddRemoved(elsewhere, record);
+  AddUnread(record, elsewhere, kMostCopiesNamed);
+  return elsewhere;
 }
 
 Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) const {

@@ -53,7 +53,8 @@ struct Gaps {
   bool lost = false;  // A rebuild has at least begun.
   std::optional<Instant> rebuilt;
   std::optional<Instant> upgraded;  // To format 3.
-  std::string blindness;            // Why there may be databases that nobody has told of.
+  // Why there may be databases that nobody has told of. A clause may be empty.
+  std::vector<std::string> blindness;
 };
 
 // Which databases share data. The records must outlive it.
@@ -72,6 +73,8 @@ class Kinship {
   [[nodiscard]] bool MayHaveHeld(const catalog::Database& record, const NodeName& host) const;
   [[nodiscard]] Elsewhere Of(const catalog::Database& record,
                              std::size_t most_copies = kMostCopiesNamed) const;
+  // The part of that which is folders that may have the database itself.
+  [[nodiscard]] Elsewhere UnreadOf(const catalog::Database& record) const;
 
  private:
   using Records = std::vector<const catalog::Database*>;

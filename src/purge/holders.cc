@@ -44,7 +44,7 @@ void NoteReached(catalog::Database& record, Instant reached) {
   }
 }
 
-void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached) {
+void NoteFound(catalog::Database& record, const NodeName& host, Instant reached) {
   Reinstate(record, host);
   Put(record.holders, {host, reached});
 }

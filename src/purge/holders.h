@@ -12,17 +12,16 @@ void NoteBeginning(catalog::Database& record, Instant now);
 // Every holder has been seen to be purged through `reached`.
 void NoteReached(catalog::Database& record, Instant reached);
 
-// `host` has found that its disk is purged only through `reached`, as it does after going back in
-// time. Nothing else takes a figure back. It becomes a holder again if the record had let it go,
-// or struck it off.
-void NoteBehind(catalog::Database& record, const NodeName& host, Instant reached);
+// `host` has found some of the database on its disk, purged through `reached`, though the record
+// had let it go or struck it off. It becomes a holder again.
+void NoteFound(catalog::Database& record, const NodeName& host, Instant reached);
 
 // A holder that leaves the in-sync set gets no more rewrites, so it stays at `at_most` or before.
 // That is what shows it to be late while it is away. `next` may drop the database.
 void NoteDepartures(const catalog::Database& current, catalog::Database& next, Instant at_most);
 
-// `host` was removed from the cluster before it had erased its replica. It no longer holds the
-// database's figure back, but is named until it has erased that, or an operator says it was wiped.
+// `host` was removed from the cluster before it had erased its replica. It no longer makes the
+// database late, but is named until it has erased that, or an operator says it was wiped.
 // It must be no member, and have been none for a lease: elections count on any primary that may
 // have one being a holder.
 void StrikeOff(catalog::Database& record, const NodeName& host);

@@ -1,5 +1,5 @@
-// A replica's part in keeping its record true of its own disk: which folder it lies in, and how far
-// that is purged. Nobody else can know that a disk has been replaced, or has gone back in time.
+// A replica's part in keeping its record true of its own disk: which folder it lies in, and that it
+// is there at all. Nobody else can know that a disk has been replaced, or has gone back in time.
 // Likewise only a primary can say what time a purge must reach.
 #include <spdlog/spdlog.h>
 
@@ -37,26 +37,17 @@ Result<> Replica::CheckFolderIsNoted() {
               context_.self);
 }
 
-std::optional<Instant> Replica::Shortfall() const {
-  if (estranged_) return std::nullopt;
-  const auto holder = std::ranges::find(record().holders, context_.self, &catalog::Holder::host);
-  const clock::Setback setback = store_.setback();
-  std::optional<Instant> reached = context_.opened ? store_.VouchedThrough() : std::nullopt;
-  if (reached) reached = setback.Discount(*reached);
-  if (holder == record().holders.end()) return reached;
-  // A folder that could not be read may have gone back to any time.
-  if (!context_.opened) reached = purge::kUnknown;
-  // An empty replica may have been noted by the clock that was fast.
-  if (!reached && holder->purged_through <= setback.until)
-    reached = setback.DiscountNoted(setback.until);
-  return reached && *reached < holder->purged_through ? reached : std::nullopt;
+std::optional<Instant> Replica::Uncounted() const {
+  if (estranged_ || !context_.opened || Holds(record(), context_.self)) return std::nullopt;
+  const std::optional<Instant> reached = store_.VouchedThrough();
+  return reached ? std::optional(store_.setback().Discount(*reached)) : std::nullopt;
 }
 
 std::optional<catalog::Database> Replica::Correction() const {
   // This goes first, and alone, since it needs nothing of a disk that may have failed or be stuck.
-  if (const std::optional<Instant> reached = Shortfall()) {
+  if (const std::optional<Instant> reached = Uncounted()) {
     catalog::Database next = record();
-    purge::NoteBehind(next, context_.self, *reached);
+    purge::NoteFound(next, context_.self, *reached);
     return next;
   }
   if (primary_ && record().undated_purges > 0) {
@@ -92,17 +83,17 @@ void Replica::ReviewRecord() {
 
 Task<> Replica::CorrectRecord() {
   for (io::Patience patience(context_.runtime, kTick, 5s); Correction();) {
-    const bool lowering = Shortfall().has_value();
+    const bool uncounted = Uncounted().has_value();
     // Until its host has rejoined, the controller would strike it off again and again.
-    if (lowering && !Holds(record(), context_.self) && !context_.directory.Find(context_.self)) {
+    if (uncounted && !context_.directory.Find(context_.self)) {
       co_await io::Sleep(context_.runtime, kTick);
       continue;
     }
     // It must not forget in a crash what the record is about to stop saying.
-    if (!lowering && Superseded(record())) co_await store_.Synced();
+    if (!uncounted && Superseded(record())) co_await store_.Synced();
     // An earlier start that still runs must not speak for the folder of a later one.
     const bool latest = co_await context_.incarnation.Confirm();
-    if (lowering && !Shortfall()) continue;
+    if (uncounted && !Uncounted()) continue;
     std::optional<catalog::Database> next = Correction();
     if (next) {
       Rare<"replication: a replica corrected what its record said of its disk">();

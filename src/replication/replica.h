@@ -39,7 +39,7 @@ class Replica final : Session::Watcher {
   // The catalog has yet to take in something that it found out about its disk. What has to wait for
   // a disk that is stuck does not count.
   [[nodiscard]] bool correcting() const {
-    return !correcting_.empty() && (!context_.stalled() || Shortfall());
+    return !correcting_.empty() && (!context_.stalled() || Uncounted());
   }
   // Notified when it becomes the primary, or backs one.
   [[nodiscard]] Signal& led() { return led_; }
@@ -110,8 +110,9 @@ class Replica final : Session::Watcher {
   void DisqualifyIfSuperseded(const catalog::Database& record);
   // Before it takes anything from a primary.
   [[nodiscard]] Result<> CheckFolderIsNoted();
-  // How far its disk can be said to be purged, if the record says more.
-  [[nodiscard]] std::optional<Instant> Shortfall() const;
+  // How far its disk is purged, if that has some of the database and the record lists no such
+  // holder.
+  [[nodiscard]] std::optional<Instant> Uncounted() const;
   // The next step to the record as it should be, if that differs.
   [[nodiscard]] std::optional<catalog::Database> Correction() const;
   void ReviewRecord();

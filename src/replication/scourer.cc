@@ -18,13 +18,7 @@ void Scourer::Review() {
 
 Instant Scourer::Target() const {
   const catalog::Database& record = store_.record();
-  Instant target =
-      std::max(record.settings.purge_before, store_.history().time() - record.settings.interval);
-  // Somebody may have been told that this host had come so far.
-  for (const catalog::Holder& holder : record.holders) {
-    if (holder.host == context_.self) target = std::max(target, holder.purged_through);
-  }
-  return target;
+  return std::max(record.settings.purge_before, store_.history().time() - record.settings.interval);
 }
 
 // Whether it has old writes that a new checkpoint would do without. Any that are unflushed must

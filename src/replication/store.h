@@ -71,7 +71,7 @@ class Store {
   // Whatever was deleted before this time is in nothing that this host has on disk. Absent if it
   // has none of the tenant's data.
   [[nodiscard]] std::optional<Instant> PurgedThrough() const { return purge::Least(Places()); }
-  // The most that the catalog may say for this host, going by what is known of this disk alone.
+  // The same for lateness: what is of unknown age counts with the time that this disk had noted.
   [[nodiscard]] std::optional<Instant> VouchedThrough() const;
   // The two above go by the database's time. A claim must allow for this.
   [[nodiscard]] clock::Setback setback() const {

@@ -258,14 +258,14 @@ TEST_F(OneWrongClock, NorIfNoOtherMachineIsHeardUntilThen) {
   rig.machine(0).runtime().Resume();
   SetError(0s);
   rig.world().RunFor(30s);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  EXPECT_LE(rig.Show("acme").Account().Through(), deleted);
   rig.Start(1);
   rig.world().RunFor(30s);
   ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  EXPECT_LE(rig.Show("acme").Account().Through(), deleted);
   const Instant asked = rig.world().WallTime();
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
-  EXPECT_GE(rig.Show("acme").PurgedThrough(), asked);
+  EXPECT_GE(rig.Show("acme").Account().Through(), asked);
 }
 
 TEST_F(OneWrongClock, NorIfItSteppedWhileThatHostWasStopped) {

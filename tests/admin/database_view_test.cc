@@ -24,7 +24,7 @@ class DatabaseViewTest : public testing::Test {
 };
 
 TEST_F(DatabaseViewTest, TheLeastPurgedHolderCounts) {
-  EXPECT_EQ(view.PurgedThrough(), At(940));
+  EXPECT_EQ(view.Account().Through(), At(940));
   EXPECT_EQ(view.Overdue(), 0s);
 }
 
@@ -40,13 +40,25 @@ TEST_F(DatabaseViewTest, AnInSyncReplicaIsNoCopyUntilItHasCaughtUp) {
 TEST_F(DatabaseViewTest, AHolderWithNoDataIsPurgedThroughNow) {
   view.replicas["a"].purged_through.reset();
   view.replicas.erase("b");
-  EXPECT_EQ(view.PurgedThrough(), At(1000));
+  EXPECT_EQ(view.Account().Through(), At(1000));
+  EXPECT_EQ(view.WhyUnmeasured(), "");
 }
 
-TEST_F(DatabaseViewTest, AFormerMemberThatIsAwayCountsWithItsRecordedTime) {
+// A snapshot with older data may be on its way to it.
+TEST_F(DatabaseViewTest, ButAMemberThatAloneHasNoneProvesNothingUntilItIsCurrent) {
+  view.replicas["b"].purged_through.reset();
+  EXPECT_EQ(view.WhyUnmeasured(), "b has yet to get its first data");
+  view.replicas["b"].standing = replication::Standing::kCurrent;
+  EXPECT_EQ(view.WhyUnmeasured(), "");
+  view.replicas.erase("b");
+  EXPECT_EQ(view.WhyUnmeasured(), "b has yet to get its first data");
+}
+
+TEST_F(DatabaseViewTest, AFormerMemberThatIsAwayProvesNothingAndIsLateByItsRecordedTime) {
   view.record.holders.push_back({"c", At(500), At(500)});
   view.away = {"c"};
-  EXPECT_EQ(view.PurgedThrough(), At(500));
+  EXPECT_EQ(view.Account().Through(), purge::kUnknown);
+  EXPECT_EQ(view.Account().Reached(), At(500));
   EXPECT_EQ(view.Overdue(), 400s);
   EXPECT_THAT(view.WhyOverdue(), HasSubstr("c is away"));
 }
@@ -55,7 +67,7 @@ TEST_F(DatabaseViewTest, ACopyStillOnItsWayClaimsNothingAndShowsProgress) {
   view.record.origin.emplace();
   view.record.config = {};
   view.replicas = {{"a", {.stored_files = 7}}};
-  EXPECT_EQ(view.PurgedThrough(), At(10));
+  EXPECT_EQ(view.Account().Through(), purge::kUnknown);
   EXPECT_EQ(Outstanding(view), "files copied from its source: 7");
 }
 

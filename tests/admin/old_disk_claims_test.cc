@@ -1,4 +1,5 @@
-// What `purged_through` says of a backup that dies, and of one whose disk goes back in time.
+// What `purged_through` and `last_proved` say of a backup that dies, and of one whose disk goes
+// back in time.
 #include <gmock/gmock.h>
 
 #include "tests/admin/rig.h"
@@ -33,7 +34,8 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
     world.RunFor(1s);
     rig.Must(PurgeDatabase(rig.admin(), "acme", true));
   }
-  Instant Claimed() { return rig.Show("acme").Account().Through(); }
+  Instant Claimed() { return rig.Show("acme").PurgedThrough(); }
+  Instant LastProved() { return rig.LastProved("acme"); }
   void StartOnTheOldDisk() {
     rig.machine(2).LosePower();
     disk.Restore(old);
@@ -57,8 +59,8 @@ class OldDiskClaims : public testing::TestWithParam<std::uint64_t> {
     world.RunFor(1s);
     rig.Change([&](catalog::Database& record) { record.settings.purge_before = deleted + 1ms; });
     world.RunFor(5s);
-    DatabaseView seen = rig.Show("acme");
-    EXPECT_GT(seen.PurgedThrough(), deleted);
+    DatabaseView seen = rig.Must(SurveyDatabase(rig.admin(), "acme"));
+    EXPECT_GT(seen.Account().Through(), deleted);
     return seen;
   }
   void ExpectNoFalseClaimFor(Duration length) {
@@ -112,7 +114,7 @@ TEST_P(OldDiskClaims, AndWhileItRunsWithoutTheCatalog) {
   ExpectNoFalseClaimFor(15s);
 }
 
-// Nobody else can tell that from a host that has stayed down, whose figure stands.
+// Nobody else can tell that from a host that has stayed down.
 TEST_P(OldDiskClaims, IfItsHostStartsAndDiesUnheardItIsNamedAndNoPurgeEnds) {
   rig.CutOff(2);
   StartOnTheOldDisk();
@@ -120,6 +122,7 @@ TEST_P(OldDiskClaims, IfItsHostStartsAndDiesUnheardItIsNamedAndNoPurgeEnds) {
   rig.machine(2).Kill();
   ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
   EXPECT_THAT(rig.Show("acme").away, testing::ElementsAre("host-2"));
+  EXPECT_EQ(Claimed(), purge::kUnknown);
   rig.Reconnect({.patience = 10s});
   EXPECT_FALSE(world.Run(PurgeDatabase(rig.admin(), "acme", true)));
 }
@@ -161,25 +164,19 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
   ASSERT_TRUE(world.Run(rig.admin().catalog().ReplaceController(controller, "host-1")));
   rig.Change([](catalog::Database& record) { record.settings.interval = 20s; });
   rig.machine(4).network().conditions().latency = {900ms, 900ms};
-  Instant noted{};
-  for (int tries = 0; tries < 60 && noted < deleted; ++tries) {
+  for (int tries = 0; tries < 60; ++tries) {
     world.RunFor(30s + (tries * 300ms));
     StartOnTheOldDisk();
     KillOnceReady();
     world.RunFor(4s);  // Too soon for the note that follows a death.
-    const std::vector<catalog::Holder> holders = rig.Record().holders;
-    const auto holder = std::ranges::find(holders, "host-2", &catalog::Holder::host);
-    ASSERT_NE(holder, holders.end());
-    noted = holder->purged_through;
+    ASSERT_LT(Claimed(), deleted);
     disk.conditions().name_error_chance = disk.conditions().write_error_chance = 0;
     rig.Start(2);
     ASSERT_TRUE(rig.Settle());
   }
-  EXPECT_LT(noted, deleted);
 }
 
-// The others and the operator can't reach the catalog, so they never hear that it lowered its
-// figure.
+// The others and the operator can't reach the catalog, so they never hear of its start.
 TEST_P(OldDiskClaims, AndIfOnlyItsOwnHostCanReachTheCatalog) {
   for (const std::size_t host : {0, 1, 3, 4})
     rig.machine(host).consensus().conditions().reachable = false;
@@ -198,8 +195,9 @@ TEST_P(OldDiskClaims, AndIfACommandStallsBeforeItNotesWhatItSaw) {
   world.RunFor(10s);
   StartOnTheOldDisk();
   KillOnceReady();
-  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  EXPECT_LT(world.Run(Prove(rig.admin(), seen)).PurgedThrough(), deleted);
   EXPECT_LT(Claimed(), deleted);
+  EXPECT_LT(LastProved(), deleted);
 }
 
 TEST_P(OldDiskClaims, AndIfAllOfThatTakesOnlyAMoment) {
@@ -208,8 +206,9 @@ TEST_P(OldDiskClaims, AndIfAllOfThatTakesOnlyAMoment) {
   StartOnTheOldDisk();
   KillOnceReady();
   ASSERT_LT(world.WallTime(), seen.asked + 4s);
-  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  EXPECT_LT(world.Run(Prove(rig.admin(), seen)).PurgedThrough(), deleted);
   EXPECT_LT(Claimed(), deleted);
+  EXPECT_LT(LastProved(), deleted);
 }
 
 TEST_P(OldDiskClaims, ButAHostThatOnlyRestartsMeanwhileKeepsNoFigureFromBeingNoted) {
@@ -217,9 +216,9 @@ TEST_P(OldDiskClaims, ButAHostThatOnlyRestartsMeanwhileKeepsNoFigureFromBeingNot
   rig.machine(2).Kill();
   rig.Start(2);
   world.RunFor(15s);
-  world.Run(RecordPurgedThrough(rig.admin(), seen));
+  world.Run(Prove(rig.admin(), seen));
   for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
-  EXPECT_GE(Claimed(), seen.PurgedThrough());
+  EXPECT_GE(LastProved(), seen.Account().Through());
 }
 
 TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) {
@@ -245,14 +244,37 @@ TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) 
 
 TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
   const Instant claimed = Claimed();
+  ASSERT_GT(claimed, deleted);
   rig.machine(2).LosePower();
   world.RunFor(15s);
-  EXPECT_GE(Claimed(), claimed);
+  EXPECT_EQ(Claimed(), purge::kUnknown);
+  EXPECT_GE(LastProved(), claimed);
   rig.Start(2);
   ASSERT_TRUE(rig.Settle());
+  EXPECT_GE(Claimed(), claimed);
   rig.machine(2).Kill();
   world.RunFor(15s);
-  EXPECT_GE(Claimed(), claimed);
+  EXPECT_EQ(Claimed(), purge::kUnknown);
+  EXPECT_GE(LastProved(), claimed);
+}
+
+// Bug 4.10.
+TEST_P(OldDiskClaims, NoFigureFallsThoughTheCatalogIsDownForAPurge) {
+  const Instant proved = LastProved();
+  rig.Fill(0, Rig::kKeys, "fourth");
+  world.RunFor(1s);
+  const Instant asked = world.WallTime();
+  rig.Change([&](catalog::Database& record) { record.settings.purge_before = asked; });
+  world.RunFor(5s);
+  rig.desk().consensus().conditions().reachable = false;
+  EXPECT_GE(Claimed(), asked);
+  EXPECT_EQ(LastProved(), proved);
+  rig.machine(2).Kill();
+  for (const bool reachable : {false, true}) {
+    rig.desk().consensus().conditions().reachable = reachable;
+    EXPECT_EQ(Claimed(), purge::kUnknown);
+    EXPECT_EQ(LastProved(), proved);
+  }
 }
 
 // Host 2 has a second folder, so it runs on when the database's has failed.
@@ -284,7 +306,7 @@ TEST_P(OldFolderClaims, OneThatCannotBeReadIsUnknownUntilItCanBe) {
   Purge();
   EXPECT_THAT(disk.Search("secret-"), IsEmpty());
   rig.machine(2).Kill();
-  EXPECT_GT(Claimed(), deleted);
+  EXPECT_GT(LastProved(), deleted);
 }
 
 TEST_P(OldFolderClaims, AndFromTheMomentThatItsHostIsReady) {
@@ -296,17 +318,17 @@ TEST_P(OldFolderClaims, AndFromTheMomentThatItsHostIsReady) {
   ExpectNoFalseClaimFor(15s);
 }
 
-TEST_P(OldFolderClaims, OneThatFailsJustAfterItWasReadCountsWithWhatItHad) {
+TEST_P(OldFolderClaims, SoIsOneThatFailsJustAfterItWasRead) {
   rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
   StartOnTheOldDisk();
   ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(2).all_opened(); }));
   rig.replicas(2).GiveUp(rig.replica(2).context(), {ErrorKind::kSystem, "it has failed"});
   AwaitReady();
-  EXPECT_NE(Claimed(), purge::kUnknown);
+  EXPECT_EQ(Claimed(), purge::kUnknown);
   ExpectNoFalseClaimWhetherItRunsOrNot();
 }
 
-TEST_P(OldFolderClaims, AndSoDoesOneThatSticks) {
+TEST_P(OldFolderClaims, NorIsTooMuchClaimedOfOneThatSticks) {
   auto& catalog = rig.machine(2).consensus().conditions();
   catalog.latency = {100ms, 100ms};
   StartOnTheOldDisk();
@@ -340,12 +362,14 @@ TEST_P(OldFolderClaims, OneThatCannotBeReadIsNamedForAReplicaThatHadLeftIt) {
 
 TEST_P(OldFolderClaims, OneThatFailsInUseTakesNoClaimBack) {
   const Instant claimed = Claimed();
+  ASSERT_GT(claimed, deleted);
   disk.conditions().write_error_chance = disk.conditions().sync_error_chance = 1;
   rig.Fill(0, 10, "fourth");
   ASSERT_TRUE(world.RunUntil([&] { return rig.replica(2).context().failure.has_value(); }, 1min));
   rig.Change([](catalog::Database& record) { record.pinned = !record.pinned; });
   world.RunFor(15s);
-  EXPECT_GE(Claimed(), claimed);
+  EXPECT_EQ(Claimed(), purge::kUnknown);
+  EXPECT_GE(LastProved(), claimed);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDiskClaims, testing::Range<std::uint64_t>(1, 4));

@@ -153,7 +153,7 @@ class OneMachine : public OneWrongClock {
   }
   void RecordFigure() {
     const DatabaseView view = rig.Show("acme");
-    rig.world().Run(RecordPurgedThrough(rig.admin(), view));
+    rig.world().Run(Prove(rig.admin(), view));
   }
   void RestoreAsBack() { rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {})); }
 
@@ -434,7 +434,7 @@ TEST_F(OneMachine, NorWhenItMovesToAHostThatWasStoppedLongBefore) {
   ASSERT_TRUE(rig.world().RunUntil([&] { return !Holds(rig.Record(), "host-4"); }, 1min));
   rig.machine(4).Kill();
   DeleteAfterARewrite(0s);
-  const Instant shown = rig.Show("acme").PurgedThrough();
+  const Instant shown = rig.Show("acme").Account().Through();  // Host 4 once held it.
   SetError(1h);
   RestartInTheSameBoot(4);
   rig.Change([](catalog::Database& record) { record.wanted = {"host-0", "host-1", "host-4"}; });

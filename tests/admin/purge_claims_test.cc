@@ -79,7 +79,7 @@ TEST_F(PurgeClaims, ABackupThatGoesBackIsNotCoveredByTheOldClaimAndScoursItself)
   for (int looks = 0; looks < 300; ++looks) {
     rig.world().RunFor(10ms);
     const DatabaseView view = rig.Show("acme");
-    if (view.away.empty() && view.PurgedThrough() > deleted) {
+    if (view.PurgedThrough() > deleted) {
       ASSERT_THAT(rig.Search(kSecret), IsEmpty());
     }
   }
@@ -219,7 +219,7 @@ TEST_F(PurgeClaims, AnIdleTenantInAnOutageHasARecentFigureAndIsNotCalledLate) {
   SetInterval(Rig::kInterval);
   rig.world().RunFor(20 * Rig::kInterval);
   for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).LosePower();
-  EXPECT_GT(rig.Show("acme").PurgedThrough(), rig.world().WallTime() - 2 * Rig::kInterval);
+  EXPECT_GT(rig.Show("acme").Account().Reached(), rig.world().WallTime() - 2 * Rig::kInterval);
   rig.world().RunFor(2 * Rig::kInterval);
   EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
   EXPECT_TRUE(rig.Show("acme").Account().InDoubt());

@@ -7,6 +7,7 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/placing.h"
+#include "admin/proof.h"
 #include "tests/host/cluster.h"
 
 namespace neap::admin {
@@ -40,7 +41,13 @@ class Rig : public host::Cluster {
     }
   }
 
-  DatabaseView Show(const std::string& name) { return Must(SurveyDatabase(admin(), name)); }
+  DatabaseView Show(const std::string& name) {
+    return world().Run(Prove(admin(), Must(SurveyDatabase(admin(), name))));
+  }
+  // The figure of `last_proved`, as `db show` gives it.
+  Instant LastProved(const std::string& name) {
+    return Show(name).Account().LastProved().value_or(catalog::PurgeProof{}).purged_through;
+  }
 
   void RestartEverything() {
     for (std::size_t host = 0; host < kHosts; ++host) machine(host).LosePower();

@@ -55,18 +55,18 @@ TEST_F(ScheduleTest, SurvivesRestartAndFailover) {
   rig.RestartEverything();
   ASSERT_TRUE(rig.Settle());
   rig.machine(0).LosePower();
-  rig.Must(RemoveNode(rig.admin(), "host-0"));
+  rig.Must(RemoveNode(rig.admin(), "host-0", Wiped::kYes));
   ExpectUndisturbed("acme");
 }
 
-TEST_F(ScheduleTest, PurgedThroughStandsWhileThePrimaryIsAway) {
+TEST_F(ScheduleTest, TheLastProofStandsWhileThePrimaryIsAway) {
   rig.Must(MoveDatabase(rig.admin(), "acme", "host-2"));
   rig.world().RunFor(kInterval + 10s);
   const Instant before = rig.Show("acme").PurgedThrough();
   ASSERT_GT(before, converged);
   rig.machine(2).LosePower();
   rig.world().RunFor(20s);
-  EXPECT_EQ(rig.Show("acme").PurgedThrough(), before);
+  EXPECT_EQ(rig.LastProved("acme"), before);
 }
 
 TEST_F(ScheduleTest, SurvivesMoves) {

@@ -1,6 +1,4 @@
 // A purge names the folders that once held its database, unless their hosts have just read them.
-#include <gtest/gtest-spi.h>
-
 #include "admin/sight.h"
 #include "catalog/layout.h"
 #include "tests/admin/lost_catalog.h"
@@ -107,23 +105,68 @@ class AnUnreadFolder : public UnreadTest {
     world.RunFor(1s);
     EXPECT_THAT(Named(), Not(IsEmpty()));
     EXPECT_THAT(machine.disk().Search("secret-"), Not(IsEmpty()));
-    return rig.Show("acme").PurgedThrough() <= overwritten;
+    const Survey fleet = world.Run(Prove(rig.admin(), world.Run(SurveyFleet(rig.admin()))));
+    for (const DatabaseView& view : {rig.Show("acme"), fleet.databases.at(0)}) {
+      EXPECT_THAT(view.why_unknown, StartsWith("host-2"));
+      if (view.PurgedThrough() > overwritten) return false;
+    }
+    return rig.LastProved("acme") <= overwritten;
   }
 };
 
-TEST_F(AnUnreadFolder, ShouldCountIfItWentBackAndItsHostIsSilent) {
+TEST_F(AnUnreadFolder, CountsIfItWentBackAndItsHostIsSilent) {
   MoveOffAndGoBack();
-  const bool sound = ClaimIsTrue();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 4.1", "bug 4.1");
+  const Instant overwritten = world.WallTime();
+  EXPECT_TRUE(ClaimIsTrue());
+  EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
+  StartOn({0});
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), overwritten);
 }
 
-TEST_F(AnUnreadFolder, ShouldCountIfItWentBackAndCannotBeRead) {
+TEST_F(AnUnreadFolder, CountsThoughItsHostWasRemovedUntilItIsWiped) {
+  MoveOffAndGoBack();
+  const Instant overwritten = world.WallTime();
+  rig.Must(RemoveNode(Operator(), "host-2", Wiped::kNo));
+  EXPECT_TRUE(ClaimIsTrue());
+  rig.Must(RemoveNode(Operator(), "host-2", Wiped::kYes));
+  EXPECT_GT(rig.Show("acme").PurgedThrough(), overwritten);
+}
+
+TEST_F(AnUnreadFolder, SoDoesThatOfAHolderThatWasRemoved) {
+  machine.LosePower();
+  rig.Must(RemoveNode(Operator(), "host-2", Wiped::kNo));
+  rig.Fill(0, Rig::kKeys, "later");
+  EXPECT_TRUE(ClaimIsTrue());
+}
+
+TEST_F(AnUnreadFolder, CountsIfItsHostNoLongerFindsIt) {
+  MoveOffAndGoBack();
+  StartOn({1});
+  EXPECT_TRUE(ClaimIsTrue());
+  rig.desk().consensus().conditions().reachable = false;
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+}
+
+TEST_F(AnUnreadFolder, CountsIfItsHostHasMovedToACopyAndCannotSaySo) {
+  machine.consensus().conditions().reachable = false;
+  StartOnACopy(0, 1);
+  ASSERT_THAT(rig.Record().removed, IsEmpty());
+  EXPECT_THAT(rig.Show("acme").why_unknown, HasSubstr("host-2 has yet to tell the catalog"));
+}
+
+TEST_F(AnUnreadFolder, ButNotIfItNeverHeldTheDatabase) {
+  MoveOff();
+  Kill({3});
+  const auto purge = rig.Must(PurgeDatabase(Operator(), "acme", true));
+  EXPECT_GE(purge.view.PurgedThrough(), purge.requested);
+}
+
+TEST_F(AnUnreadFolder, CountsIfItWentBackAndCannotBeRead) {
   StartOn({0, 1});
   MoveOffAndGoBack();
   machine.disk().conditions().read_error_chance = 1;
   StartOn({0, 1});
-  const bool sound = ClaimIsTrue();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sound) << "bug 9.20", "bug 9.20");
+  EXPECT_TRUE(ClaimIsTrue());
 }
 
 TEST_F(AnUnreadFolder, CountsIfItsHostHasMovedToACopyUntilItIsGivenUp) {

@@ -181,6 +181,7 @@ TEST_F(PlacementTest, APurgeFigureIsForgottenWhenAHostThatReportedItIsReplaced) 
   }
   ASSERT_EQ(map.databases().at(kId).purged_through, reached);
   record.wanted.back() = "host-3";
+  record.holders = {{"host-0"}, {"host-1"}, {"host-2"}, {"host-3"}};
   map.Set(record);
   EXPECT_EQ(map.databases().at(kId).purged_through, Instant{});
 }

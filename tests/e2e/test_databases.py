@@ -178,7 +178,7 @@ def test_a_paused_pool_makes_purges_late_and_says_so(start_cluster):
     assert sum(worker["rewrites"] for worker in pool["workers"]) > 0
 
 
-def test_a_host_that_is_away_holds_purged_through_back(cluster):
+def test_a_host_that_is_away_leaves_purged_through_unknown(cluster):
     client = cluster.create("acme")
     client.set("k", "secret")
     cluster.run("db", "purge", "acme", "--wait")
@@ -188,7 +188,12 @@ def test_a_host_that_is_away_holds_purged_through_back(cluster):
     assert client.delete("k")
 
     assert "host-2 is away" in refused(cluster, "db", "purge", "acme", "--wait", "--timeout", "2s")
-    assert cluster.json("db", "show", "acme")["purged_through"] < deleted
+    shown = cluster.json("db", "show", "acme")
+    assert (shown["purged_through"], shown["why_unknown"]) == (None, "host-2 is away")
+    assert shown["last_proved"]["purged_through"] <= shown["last_proved"]["at"] < deleted
+    row, = csv.DictReader(io.StringIO(cluster.run("purges", "--csv").stdout))
+    assert row["purged_through"] == ""
+    assert float(row["last_proved_through"]) == shown["last_proved"]["purged_through"]
     assert cluster.json("purges")[0]["away"] == ["host-2"]
     cluster.up()
     assert cluster.json("db", "purge", "acme", "--wait")["purged_through"] > deleted

@@ -77,11 +77,15 @@ def test_an_erasure_request_clears_files_and_logs(shared_cluster, compression):
     with live_writes(cluster.redis(name)):
         in_files.carry_out()
         deleted = in_logs.carry_out()
-        assert cluster.json("db", "show", name)["purged_through"] < deleted
+        assert purged_through(cluster, name) < deleted
         cluster.run("db", "purge", name, "--wait")
         assert found(cluster, in_files.markers) == found(cluster, in_logs.markers) == set()
-    assert cluster.json("db", "show", name)["purged_through"] >= deleted
+    assert cluster.json("db", "show", name)["last_proved"]["purged_through"] >= deleted
     assert holds(client, kept)
+
+
+def purged_through(cluster, name):
+    return cluster.json("db", "show", name)["purged_through"] or 0
 
 
 def move(cluster):
@@ -126,7 +130,7 @@ def test_deletions_have_gone_once_purged_through_passes_them(start_cluster, comp
         deleted = in_logs.carry_out()
         if EVENTS[event]:
             EVENTS[event](cluster)
-        wait_until(lambda: cluster.json("db", "show", "acme")["purged_through"] >= deleted)
+        wait_until(lambda: purged_through(cluster, "acme") >= deleted)
         assert found(cluster, in_files.markers) == found(cluster, in_logs.markers) == set()
     assert holds(client, kept)
 
@@ -155,8 +159,8 @@ def test_a_long_erasure_lets_other_tenants_rewrite(start_cluster):
     cluster.run("pool", "set", "--worker-rate", "64KiB")
     asked = time.time()
     cluster.run("db", "purge", "large")
-    wait_until(lambda: cluster.json("db", "show", "small")["purged_through"] > asked + 4)
-    assert cluster.json("db", "show", "large")["purged_through"] < asked
+    wait_until(lambda: purged_through(cluster, "small") > asked + 4)
+    assert purged_through(cluster, "large") < asked
 
 
 def test_what_a_refused_command_said_is_in_no_log(start_cluster):
@@ -257,6 +261,7 @@ def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path
         return cluster.json("db", "show", name)["families"][0]["next_rewrite"]
 
     before, due = schedule("acme"), next_rewrite("acme")
+    proof = cluster.json("db", "show", "acme")["last_proved"]
     cluster.run("db", "clone", "acme", "clone")
     cluster.run("db", "backup", "acme", "--to", tmp_path)
     cluster.run("db", "restore", "restored", "--from", tmp_path)
@@ -264,7 +269,8 @@ def test_phases_and_purged_through_survive_every_journey(start_cluster, tmp_path
         cluster.run("db", "move", "acme", "--to", host)
     cluster.kill("host-3")
     wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "degraded")
-    assert schedule("acme") == before
+    assert schedule("acme") == (None, before[1]) and proof["purged_through"] == before[0]
+    assert cluster.json("db", "show", "acme")["last_proved"] == proof
     cluster.restart(*(name for name in cluster.names() if name != "host-3"))
     for name in ("acme", "clone", "restored"):
         now_due = wait_until(lambda: schedule(name) == before and next_rewrite(name))

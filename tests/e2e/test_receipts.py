@@ -45,6 +45,25 @@ def test_a_receipt_names_what_was_not_reached_and_is_checked_with_no_cluster(
     assert "no whole signature" in verify(receipt, cluster.authority, refusal)
 
 
+def test_a_receipt_says_what_it_does_not_cover(cluster, tmp_path):
+    """Bug 25.2. With no other copy known, it passed for a claim about the whole disk."""
+    cluster.create("acme").set("secret", "x")
+    for name, *words in (("purge", "--wait"), ("drop", "--yes")):
+        cluster.run("db", name, "acme", *words, "--receipt", tmp_path / name)
+        verified = neap("receipt", "verify", tmp_path / name, "--ca", cluster.authority, "--json")
+        signed = json.loads(verified.stdout)["text"]
+        for limit in ("has freed", "snapshots", "swap", "names of the database", "machine's clock"):
+            assert limit in signed.partition("  none\n")[2]
+        assert "left this out" not in verify(tmp_path / name, cluster.authority).stdout
+
+
+def test_one_that_version_0_5_signed_verifies_and_is_told_what_it_left_out():
+    stored = pathlib.Path(__file__).parent / "receipt-0.5"
+    said = verify(stored / "receipt.txt", stored / "ca.pem").stdout
+    signed, _, remark = said.partition("The signature is sound")
+    assert "  none\n" in signed and "has freed" not in signed and "has freed" in remark
+
+
 def test_the_receipt_for_a_drop_names_a_host_that_is_away(cluster, tmp_path):
     cluster.create("acme").set("secret", "x")
     cluster.kill("host-2")

@@ -1,5 +1,6 @@
 """What an operator does when the cluster cannot safely go on alone."""
 
+import json
 import collections
 import shutil
 import signal
@@ -125,6 +126,39 @@ def test_an_override_rebuilds_without_a_host_which_can_still_return(cluster):
     assert client.getset("k", "w") == b"v"
     cluster.up()
     wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+
+
+def test_the_hosts_that_a_rebuild_did_without_are_named_until_they_are_wiped(start_cluster):
+    """Bug 25.3. Their database is in no record, so no row of `purges` stood for it."""
+    cluster = start_cluster("--hosts", 6)
+    cluster.create("acme").set("k", "secret")
+    silent = cluster.json("db", "show", "acme")["replicas"]
+    others = sorted(set(cluster.names("host")) - set(silent))
+    cluster.run("cluster", "set", "--replace-after", "2h")  # So each host stores the directory.
+    cluster.kill(*cluster.names("host"))
+    lose_catalog(cluster)
+    cluster.up()
+    cluster.kill(*silent)
+    cluster.run("catalog", "rebuild", "--accept-loss", "--yes")
+    for host in silent:
+        cluster.run("host", "remove", host, "--yes")
+
+    def named():
+        findings = json.loads(cluster.run("doctor", "--json", check=False).stdout)["findings"]
+        by_doctor = [name for one in findings if one["topic"] == "removed host"
+                     for name in one["names"]]
+        warning = cluster.run("purges").stderr
+        assert sorted(by_doctor) == [host for host in sorted(silent + others) if host in warning]
+        return sorted(by_doctor)
+
+    assert named() == sorted(silent)
+    cluster.run("db", "create", "acme")
+    said = cluster.neap("db", "purge", "acme", "--wait")
+    assert "every copy" not in said and all(host in said for host in silent)
+    while silent:
+        cluster.run("host", "remove", silent.pop(), "--wiped", "--yes")
+        assert named() == sorted(silent)
+    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
 
 
 def test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop(cluster):

@@ -94,7 +94,7 @@ def test_an_idle_database_follows_a_changed_interval(cluster):
     deleted = time.time()
     cluster.run("db", "set", "acme", "--interval", "2s")
     wait_for_rows(cluster, 2)
-    wait_until(lambda: cluster.json("db", "show", "acme")["purged_through"] > deleted)
+    wait_until(lambda: (cluster.json("db", "show", "acme")["purged_through"] or 0) > deleted)
 
     cluster.run("db", "set", "acme", "--interval", "7d")
     wait_until(lambda: cluster.json("db", "show", "acme")["families"][0]["next_rewrite"]

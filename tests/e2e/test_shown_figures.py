@@ -1,4 +1,4 @@
-"""A `purged_through` that a report has shown still stands when a host can no longer be asked."""
+"""When a host can no longer be asked, `purged_through` is unknown, and `last_proved` stands."""
 
 import json
 import time
@@ -11,7 +11,11 @@ from tools.local_cluster import wait_until
 
 def shown(cluster, *report):
     answer = json.loads(cluster.run(*report, "--json", check=False).stdout)
-    return (answer[0] if isinstance(answer, list) else answer)["purged_through"]
+    return answer[0] if isinstance(answer, list) else answer
+
+
+def purged_through(cluster, *report):
+    return shown(cluster, *report)["purged_through"] or 0
 
 
 def request_a_purge(start_cluster):
@@ -25,17 +29,16 @@ def request_a_purge(start_cluster):
     return cluster, requested
 
 
-def check_the_figure_outlasts_a_host(cluster, requested, report):
-    cluster.resume("worker-0")
-    figure = wait_until(lambda: (now := shown(cluster, *report)) >= requested and now)
-    cluster.kill("host-1")
-    assert shown(cluster, *report) >= figure
-
-
 @pytest.mark.release_only
 @pytest.mark.parametrize("report", ["purges", "db list", "why acme"])
 def test_a_figure_that_was_shown_is_not_taken_back(start_cluster, report):
-    check_the_figure_outlasts_a_host(*request_a_purge(start_cluster), report.split())
+    cluster, requested = request_a_purge(start_cluster)
+    cluster.resume("worker-0")
+    figure = wait_until(
+        lambda: (now := purged_through(cluster, *report.split())) >= requested and now)
+    cluster.kill("host-1")
+    after = shown(cluster, *report.split())
+    assert after["purged_through"] is None and after["last_proved"]["purged_through"] >= figure
 
 
 @pytest.mark.release_only
@@ -52,24 +55,27 @@ def test_nor_is_one_that_only_the_dashboard_showed(start_cluster, port, page):
         def purged():
             looked = ask("fleet")["status"]["time"]
             if page == "why":
-                return ask("why?name=acme")["purged_through"] >= requested
+                return (ask("why?name=acme")["purged_through"] or 0) >= requested
             age = ask("search")["databases"][0]["purge_age_s"]
             return age is not None and looked - age >= requested
 
         cluster.resume("worker-0")
         wait_until(purged)
     cluster.kill("host-1")
-    assert shown(cluster, "purges") >= requested
+    assert shown(cluster, "purges")["last_proved"]["purged_through"] >= requested
 
 
 @pytest.mark.release_only
-def test_without_etcd_a_host_that_is_away_makes_it_unknown(start_cluster):
+def test_no_figure_falls_though_etcd_is_down_for_a_purge(start_cluster):
+    """Bug 4.10."""
     cluster, requested = request_a_purge(start_cluster)
+    proof = shown(cluster, "purges")["last_proved"]
     cluster.kill("etcd")
     cluster.resume("worker-0")
-    wait_until(lambda: shown(cluster, "purges") >= requested)
+    wait_until(lambda: purged_through(cluster, "purges") >= requested)
     cluster.kill("host-1")
-    assert shown(cluster, "purges") == 0
+    after = shown(cluster, "purges")
+    assert (after["purged_through"], after["last_proved"]) == (None, proof)
 
 
 @pytest.mark.release_only
@@ -84,11 +90,3 @@ def test_the_dashboard_gives_no_age_for_a_figure_that_is_late_and_unknown(start_
         url = json.loads(process.stdout.readline())["url"]
         with cluster.opener.open(url + "search", timeout=60) as response:
             assert json.load(response)["databases"][0]["purge_age_s"] is None
-
-
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="bug 4.10: it can't be upheld without etcd", strict=True)
-def test_nor_is_one_that_was_shown_while_etcd_was_down(start_cluster):
-    cluster, requested = request_a_purge(start_cluster)
-    cluster.kill("etcd")
-    check_the_figure_outlasts_a_host(cluster, requested, ["purges"])

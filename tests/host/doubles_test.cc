@@ -70,9 +70,7 @@ TEST_F(Doubles, UntilThenItCountsForPurging) {
   Restart({0, 1});
   ASSERT_THAT(disk(0).Search("secret-"), Not(IsEmpty()));
   EXPECT_LT(cluster.replica(0).store().PurgedThrough(), overwritten);
-  const catalog::Database record = cluster.Record();
-  EXPECT_LT(std::ranges::find(record.holders, "host-0", &catalog::Holder::host)->purged_through,
-            overwritten);
+  EXPECT_LT(cluster.replica(0).store().VouchedThrough(), overwritten);
 }
 
 TEST_F(Doubles, ItIsNotErasedWithTheLastSoundCopyOfAFile) {

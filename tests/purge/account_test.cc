@@ -38,23 +38,26 @@ TEST_F(AccountTest, TheLeastPlaceCountsAndIsNamed) {
 
 TEST_F(AccountTest, AHostThatFellSilentIsInDoubtUntilItsEvictionShowsItLate) {
   said.erase("c");
-  EXPECT_EQ(Now().Through(), At(10));
+  EXPECT_EQ(Now().Through(), kUnknown);
+  EXPECT_EQ(Now().Through("c"), kUnknown);
+  EXPECT_EQ(Now().Through("a"), At(950));
   EXPECT_EQ(Now().Overdue(), 0s);
   EXPECT_TRUE(Now().InDoubt());
 
   const catalog::Database before = record;
   record.config.in_sync.pop_back();
   NoteDepartures(before, record, At(850));
-  EXPECT_EQ(Now().Through(), At(10));
+  EXPECT_EQ(Now().Reached(), At(10));
   EXPECT_EQ(Now().Overdue(), 50s);
   EXPECT_FALSE(Now().InDoubt());
 }
 
-TEST_F(AccountTest, FilesOfUnknownAgeFallBackOnTheCatalogAndAreNotLate) {
+TEST_F(AccountTest, FilesOfUnknownAgeProveNothingAndAreNotLate) {
   said["c"].places = {{Place::kLooseFiles, kUnknown}};
   EXPECT_TRUE(Now().InDoubt());
   NoteReached(record, At(930));
-  EXPECT_EQ(Now().Through(), At(930));
+  EXPECT_EQ(Now().Through(), kUnknown);
+  EXPECT_EQ(Now().Reached(), At(930));
   EXPECT_FALSE(Now().InDoubt());
 }
 
@@ -62,6 +65,22 @@ TEST_F(AccountTest, ADiskThatWentBackCountsForMoreThanTheCatalog) {
   NoteReached(record, At(940));
   said["c"].places = {{Place::kLog, At(500)}};
   EXPECT_EQ(Now().Through(), At(500));
+}
+
+TEST_F(AccountTest, TheLastProofStandsWhateverTheDisksDo) {
+  EXPECT_EQ(Now().LastProved(), std::nullopt);
+  record.last_proved = {At(960), At(940)};
+  said["b"].places = {{Place::kLog, At(500)}};
+  said.erase("c");
+  EXPECT_EQ(Now().LastProved(), record.last_proved);
+}
+
+TEST_F(AccountTest, ButCountsForLessIfItsClockWasFast) {
+  record.last_proved = {At(960), At(940)};
+  said["a"].setback = {.until = At(970), .error = 30s};
+  EXPECT_EQ(Now().LastProved(), catalog::PurgeProof(At(960), At(910)));
+  record.last_proved = {At(2000), At(1990)};
+  EXPECT_EQ(Now().LastProved(), std::nullopt);
 }
 
 TEST_F(AccountTest, NoOneClockDecidesHowFarAnEmptyDatabaseIsPurged) {

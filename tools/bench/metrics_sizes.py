@@ -34,7 +34,7 @@ def worst_lateness(fleet: Fleet, intervals: int) -> float:
         pass
     now = time.time()
     ends = [(one.deadline, one.finished) for one in fleet.rewrites()]
-    ends += [(one["purged_through"] + fleet.shape.interval_s, now)
+    ends += [(one["last_proved"]["purged_through"] + fleet.shape.interval_s, now)
              for one in fleet.cluster.json("db", "list")]
     return max(end - max(deadline, since) for deadline, end in ends)
 

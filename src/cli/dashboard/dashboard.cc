@@ -11,7 +11,7 @@
 #include <algorithm>
 #include <span>
 
-#include "admin/erasing.h"
+#include "admin/proof.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/dashboard/files.h"
@@ -163,7 +163,7 @@ class Dashboard {
     }
     if (path != "fleet" && path != "search" && path != "why")
       co_return {.status = 404, .body = "No such page.\n"};
-    // A search is answered from the last look, so that typing never waits for the fleet.
+    // A search is answered from the last look, so typing waits only for the hosts of one page.
     if (path == "fleet" || !looked_) co_await Look();
     if (fleet_) (*fleet_)["current_for_s"] = ToSeconds(current_until_ - cluster_.runtime().Now());
     if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
@@ -249,25 +249,29 @@ class Dashboard {
                  {"last", last},
                  {"databases", Json::array()}};
     std::vector<State> states;
-    std::vector<Task<DatabaseView>> noting;
+    std::vector<Task<DatabaseView>> proving;
     for (const DbId id : std::span(matches).subspan(first, last - first)) {
       const auto view = std::ranges::find(survey_.databases, id,
                                           [](const DatabaseView& one) { return one.record.id; });
       if (view == survey_.databases.end()) continue;
       states.push_back(StatesOf(*view).front());
-      noting.push_back(admin::WithStandingFigure(cluster_, *view));
+      proving.push_back(admin::Prove(cluster_, *view));
     }
-    const std::vector<DatabaseView> listed = co_await WhenAll(std::move(noting));
+    const std::vector<DatabaseView> listed = co_await WhenAll(std::move(proving));
     for (std::size_t i = 0; i < listed.size(); ++i) {
       const DatabaseView& view = listed[i];
-      const purge::Account account = view.Account();
-      const bool unknown = account.InDoubt() || account.Through() == purge::kUnknown;
+      const auto age = [&](Instant time) {
+        return time == purge::kUnknown ? Json() : Json(ToSeconds(view.asked - time));
+      };
+      const catalog::PurgeProof last_proved =
+          view.Account().LastProved().value_or(catalog::PurgeProof{});
       json["databases"].push_back(
           {{"name", view.record.name},
            {"state", NameOf(states[i])},
            {"primary", view.record.config.primary},
            {"bytes", view.TotalBytes() ? Json(view.TotalBytes().value_or(0)) : Json()},
-           {"purge_age_s", unknown ? Json() : Json(ToSeconds(view.asked - account.Through()))}});
+           {"purge_age_s", age(view.PurgedThrough())},
+           {"last_proved_age_s", age(last_proved.purged_through)}});
     }
     co_return json;
   }
@@ -276,7 +280,7 @@ class Dashboard {
     const DatabaseView* const found = admin::FindIn(survey_, name);
     if (found == nullptr)
       co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
-    const DatabaseView view = co_await admin::WithStandingFigure(cluster_, *found);
+    const DatabaseView view = co_await admin::Prove(cluster_, *found);
     co_return WhyOf(view, survey_).json;
   }
 

@@ -20,6 +20,11 @@ let listing = 0;  // Names the order that the first page was cut from.
 let expiry = null;  // Greys the figures out, unless newer ones come first.
 
 const known = (figure, format) => (figure === null ? "unknown" : format(figure));
+
+function purgedThrough({ purge_age_s: age, last_proved_age_s: provedAge }) {
+  if (age !== null) return fromNow(-age);
+  return provedAge === null ? "unknown" : `unknown (last proved: ${fromNow(-provedAge)})`;
+}
 const badge = (state) => element("span", { className: `state ${TONES[state]}` }, state);
 
 async function get(path, query = {}) {
@@ -112,7 +117,7 @@ async function showDatabases() {
     : `${matches > last - first ? `${count(first + 1)} to ` : ""}${count(last)} of ${count(matches)}: those in trouble, then the largest. Choose one to see why.`;
   fill(byId("databases"), rows(["Database", "State", "Primary", "Size", "Purged through"], databases.map((database) => [
     element("button", {}, database.name),
-    badge(database.state), database.primary, known(database.bytes, size), known(database.purge_age_s, (age) => fromNow(-age)),
+    badge(database.state), database.primary, known(database.bytes, size), purgedThrough(database),
   ])));
 }
 

@@ -2,6 +2,7 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/placing.h"
+#include "admin/proof.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
 #include "admin/strays.h"
@@ -220,13 +221,12 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
                         options.name, time);
   if (!purge.elsewhere.empty()) text += "That data may still lie elsewhere:\n";
   for (const std::string& clause : purge.elsewhere.Clauses()) text += "  " + clause + "\n";
-  co_return Outcome{{{"name", options.name},
-                     {"requested", TimeJson(purge.requested)},
-                     {"purged_through", TimeJson(purge.view.PurgedThrough())},
-                     {"done", purge.done()},
-                     {"elsewhere", ElsewhereJson(purge.elsewhere)}},
-                    std::move(text),
-                    WritePurgeReceipt(options, options.receipt, purge)};
+  co_return Outcome{WithPurged({{"name", options.name},
+                                {"requested", TimeJson(purge.requested)},
+                                {"done", purge.done()},
+                                {"elsewhere", ElsewhereJson(purge.elsewhere)}},
+                               purge.view),
+                    std::move(text), WritePurgeReceipt(options, options.receipt, purge)};
 }
 
 struct DropOptions : NamedOptions {
@@ -386,7 +386,8 @@ Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOption
   std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
                                  view.record.config.primary, options.name, loss);
   if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
-  co_return Outcome{DatabaseJson(view), text};
+  const admin::DatabaseView proved = co_await admin::Prove(cluster, view);
+  co_return Outcome{DatabaseJson(proved), text};
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // cli/operate/db_view.cc: `neap db list` and `neap db show`.
-#include "admin/erasing.h"
+#include "admin/proof.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
 #include "cli/commands.h"
@@ -53,7 +53,8 @@ std::string SummaryText(const DatabaseView& view) {
                                     record.config.epoch, record.pinned ? ", pinned" : "")});
   table.Add({"bytes", fmt::format("{} ({} unflushed)", SizeText(view.TotalBytes()),
                                   SizeText(view.UnflushedBytes()))});
-  table.Add({"purged through", PurgedText(view)});
+  table.Add({"purged through", PurgedText(view).append(ClockRemark(view))});
+  if (!view.why_unknown.empty()) table.Add({"why unknown", view.why_unknown});
   if (view.Overdue() > Duration::zero()) {
     table.Add(
         {"late by", fmt::format("{}: {}", FormatDuration(view.Overdue()), view.WhyOverdue())});
@@ -93,9 +94,9 @@ std::string HoldersText(const DatabaseView& view) {
   Table table({"HOST", "ROLE", "PURGED THROUGH"});
   const purge::Account account = view.Account();
   for (const catalog::Holder& holder : view.record.holders) {
-    const std::string time = TimeText(account.Through(holder.host), view.asked);
-    const bool away = std::ranges::count(view.away, holder.host) > 0;
-    table.Add({holder.host, RoleOf(view, holder.host), away ? "last noted: " + time : time});
+    const std::string time = TimeText(account.Reached(holder.host), view.asked);
+    const bool noted = account.Through(holder.host) != account.Reached(holder.host);
+    table.Add({holder.host, RoleOf(view, holder.host), noted ? "last noted: " + time : time});
   }
   for (const catalog::Holder& holder : view.record.removed) {
     table.Add({holder.host,
@@ -110,8 +111,8 @@ struct ShowOptions : OperatingOptions {
 };
 
 Task<Result<Outcome>> Show(admin::Cluster& cluster, const ShowOptions& options) {
-  NEAP_CO_LET(const DatabaseView view, co_await admin::SurveyDatabase(cluster, options.name));
-  co_await admin::RecordPurgedThrough(cluster, view);
+  NEAP_CO_LET(DatabaseView view, co_await admin::SurveyDatabase(cluster, options.name));
+  view = co_await admin::Prove(cluster, std::move(view));
   co_return Outcome{DatabaseJson(view), fmt::format("{}\n{}\n{}", SummaryText(view),
                                                     FamiliesText(view), HoldersText(view))};
 }
@@ -122,22 +123,23 @@ Json BriefJson(const DatabaseView& view) {
   const std::optional<std::uint64_t> unflushed = view.UnflushedBytes();
   Json phases = Json::object();
   for (const engine::FamilyReport& family : Families(view)) phases[family.name] = family.phase;
-  return {{"name", view.record.name},
-          {"phases", std::move(phases)},
-          {"state", State(view)},
-          {"primary", config.primary.empty() ? Json() : Json(config.primary)},
-          {"replicas", Members(view.record)},
-          {"in_sync", config.in_sync},
-          {"bytes", bytes ? Json(*bytes) : Json()},
-          {"unflushed_bytes", unflushed ? Json(*unflushed) : Json()},
-          {"interval_s", ToSeconds(view.record.settings.interval)},
-          {"purged_through", TimeJson(view.PurgedThrough())}};
+  return WithPurged({{"name", view.record.name},
+                     {"phases", std::move(phases)},
+                     {"state", State(view)},
+                     {"primary", config.primary.empty() ? Json() : Json(config.primary)},
+                     {"replicas", Members(view.record)},
+                     {"in_sync", config.in_sync},
+                     {"bytes", bytes ? Json(*bytes) : Json()},
+                     {"unflushed_bytes", unflushed ? Json(*unflushed) : Json()},
+                     {"interval_s", ToSeconds(view.record.settings.interval)}},
+                    view);
 }
 
 Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& options) {
-  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
-  if (options.json) co_await admin::RecordPurgedThrough(cluster, survey);  // The table omits it.
+  // The table omits the figure.
+  if (options.json) survey = co_await admin::Prove(cluster, std::move(survey));
   Json json = Json::array();
   Table table({"NAME", "STATE", "PRIMARY", "IN SYNC", "BYTES", "INTERVAL"});
   for (const DatabaseView& view : survey.databases) {
@@ -190,7 +192,8 @@ Json DatabaseJson(const DatabaseView& view) {
   for (const catalog::Holder& holder : view.record.holders) {
     json["holders"].push_back({{"host", holder.host},
                                {"role", RoleOf(view, holder.host)},
-                               {"purged_through", TimeJson(account.Through(holder.host))}});
+                               {"purged_through", FigureJson(account.Through(holder.host))},
+                               {"last_noted", FigureJson(account.Reached(holder.host))}});
   }
   json["removed_hosts"] = Json::array();
   json["former_folders"] = Json::array();
@@ -206,8 +209,8 @@ Json DatabaseJson(const DatabaseView& view) {
 
 Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record,
                            std::string sentence) {
-  const DatabaseView view = co_await admin::View(cluster, std::move(record));
-  co_await admin::RecordPurgedThrough(cluster, view);
+  DatabaseView view = co_await admin::View(cluster, std::move(record));
+  view = co_await admin::Prove(cluster, std::move(view));
   co_return Outcome{DatabaseJson(view), sentence + "\n"};
 }
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <span>
 
-#include "admin/erasing.h"
+#include "admin/proof.h"
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
 #include "insight/doctor.h"
@@ -26,9 +26,10 @@ struct WhyOptions : OperatingOptions {
 };
 
 Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
-  NEAP_CO_LET(const admin::Survey survey, co_await admin::SurveyAround(cluster, options.name));
-  co_await admin::RecordPurgedThrough(cluster, survey);
-  co_return WhyOf(survey.databases.front(), survey);
+  NEAP_CO_LET(admin::Survey survey, co_await admin::SurveyAround(cluster, options.name));
+  admin::DatabaseView& view = survey.databases.front();
+  view = co_await admin::Prove(cluster, std::move(view));
+  co_return WhyOf(view, survey);
 }
 
 Task<Result<Outcome>> Doctor(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -93,16 +94,17 @@ std::string FindingsText(const std::vector<Finding>& findings) {
 Outcome WhyOf(const admin::DatabaseView& view, const admin::Survey& survey) {
   const insight::Explanation explanation = insight::Explain(view, survey);
   const Duration interval = view.record.settings.interval;
-  Outcome outcome{{{"name", view.record.name},
-                   {"time", TimeJson(view.asked)},
-                   {"primary", view.record.config.primary},
-                   {"interval_s", ToSeconds(interval)},
-                   {"purged_through", TimeJson(view.PurgedThrough())},
-                   {"findings", FindingsJson(explanation.findings)},
-                   {"families", Json::array()}},
-                  fmt::format("{}\n{} is rewritten every {}, and purged through {}.\n",
+  Outcome outcome{WithPurged({{"name", view.record.name},
+                              {"time", TimeJson(view.asked)},
+                              {"primary", view.record.config.primary},
+                              {"interval_s", ToSeconds(interval)},
+                              {"findings", FindingsJson(explanation.findings)},
+                              {"families", Json::array()}},
+                             view),
+                  fmt::format("{}\n{} is rewritten every {}, and purged through {}{}{}.\n",
                               FindingsText(explanation.findings), view.record.name,
-                              FormatDuration(interval), PurgedText(view))};
+                              FormatDuration(interval), PurgedText(view).append(ClockRemark(view)),
+                              view.why_unknown.empty() ? "" : ": ", view.why_unknown)};
   Table table({"FAMILY", "SLICES", "NEXT REWRITE", "WHY THEN"});
   for (const auto& [family, why] : explanation.rewrites) {
     table.Add({family.name, std::to_string(family.slices),

@@ -130,11 +130,31 @@ std::string TimeText(std::optional<Instant> time, Instant now) {
                   : fmt::format("{} ({} ago)", FormatTime(*time), FormatDuration(-gap));
 }
 
+Json FigureJson(Instant purged_through) {
+  return purged_through > purge::kUnknown ? TimeJson(purged_through) : Json();
+}
+
 std::string PurgedText(const admin::DatabaseView& view) {
-  const purge::Account account = view.Account();
-  std::string time = TimeText(account.Through(), view.asked);
-  if (!account.InDoubt() || account.Through() == purge::kUnknown) return time;
-  return "unknown; at least " + time;
+  const std::string figure = TimeText(view.PurgedThrough(), view.asked);
+  const std::optional<catalog::PurgeProof> last = view.Account().LastProved();
+  if (view.PurgedThrough() != purge::kUnknown || !last) return figure;
+  return fmt::format("{} (at {} it was {})", figure, FormatTime(last->at),
+                     FormatTime(last->purged_through));
+}
+
+std::string_view ClockRemark(const admin::DatabaseView& view) {
+  return view.on_one_machine ? " by this machine's clock" : "";
+}
+
+Json WithPurged(Json object, const admin::DatabaseView& view) {
+  const std::optional<catalog::PurgeProof> last = view.Account().LastProved();
+  object["purged_through"] = FigureJson(view.PurgedThrough());
+  object["why_unknown"] = view.why_unknown.empty() ? Json() : Json(view.why_unknown);
+  object["one_clock"] = view.on_one_machine;
+  object["last_proved"] =
+      last ? Json{{"at", TimeJson(last->at)}, {"purged_through", TimeJson(last->purged_through)}}
+           : Json();
+  return object;
 }
 
 Json ElsewhereJson(const purge::Elsewhere& elsewhere) {

@@ -82,8 +82,15 @@ Task<Result<catalog::ClusterSettings>> ChangeSettings(
 [[nodiscard]] Json TimeJson(std::optional<Instant> time);
 // "2027-01-04T23:04:26Z (3m ago)"
 [[nodiscard]] std::string TimeText(std::optional<Instant> time, Instant now);
-// The same for how far a database is purged, which may be unknown.
+// Unix seconds, or null for purge::kUnknown.
+[[nodiscard]] Json FigureJson(Instant purged_through);
+// How far a database is purged, for a view from admin::Prove. If that is unknown, the text has the
+// last proof in its place.
 [[nodiscard]] std::string PurgedText(const admin::DatabaseView& view);
+// To follow such a time. Empty unless all of the hosts are on one machine.
+[[nodiscard]] std::string_view ClockRemark(const admin::DatabaseView& view);
+// Adds `purged_through`, `why_unknown`, `one_clock` and `last_proved` to an object.
+[[nodiscard]] Json WithPurged(Json object, const admin::DatabaseView& view);
 [[nodiscard]] Json ElsewhereJson(const purge::Elsewhere& elsewhere);
 [[nodiscard]] std::string Join(const std::vector<std::string>& words);
 

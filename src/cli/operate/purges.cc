@@ -2,7 +2,7 @@
 // purged.
 #include <fmt/format.h>
 
-#include "admin/erasing.h"
+#include "admin/proof.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "cli/commands.h"
@@ -21,7 +21,6 @@ struct PurgesOptions : OperatingOptions {
 struct Row {
   const DatabaseView* view;
   std::string state;
-  Instant purged_through{};
   std::optional<Duration> late_by;  // Absent if that is unknown.
   std::string why;
   purge::Elsewhere elsewhere;
@@ -33,7 +32,7 @@ struct Row {
 Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::Strays& strays,
           bool catalog_read) {
   const purge::Account account = view.Account();
-  Row row{&view, "on time", account.Through(), account.Overdue(), "", kinship.Of(view.record)};
+  Row row{&view, "on time", account.Overdue(), "", kinship.Of(view.record)};
   if (account.InDoubt()) row.late_by.reset();
   const Instant requested = view.record.settings.purge_before;
   if (view.record.dropped) {
@@ -56,6 +55,8 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::
     row.why = view.WhyNotPurged(requested);
   } else if (!view.away.empty()) {
     row.why = fmt::format("{} cannot purge while away", Join(view.away));
+  } else {
+    row.why = row.elsewhere.empty() ? view.why_unknown : view.WhyUnmeasured();
   }
   for (const std::string& clause : row.elsewhere.Clauses()) {
     row.why += (row.why.empty() ? "" : "; ") + clause;
@@ -66,25 +67,32 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::
 Json AsJson(const std::vector<Row>& rows) {
   Json json = Json::array();
   for (const Row& row : rows) {
-    json.push_back({{"name", row.name()},
-                    {"state", row.state},
-                    {"purged_through", TimeJson(row.purged_through)},
-                    {"interval_s", ToSeconds(row.interval())},
-                    {"late_by_s", row.late_by ? Json(ToSeconds(*row.late_by)) : Json()},
-                    {"away", row.view->away},
-                    {"why", row.why},
-                    {"elsewhere", ElsewhereJson(row.elsewhere)}});
+    json.push_back(WithPurged({{"name", row.name()},
+                               {"state", row.state},
+                               {"interval_s", ToSeconds(row.interval())},
+                               {"late_by_s", row.late_by ? Json(ToSeconds(*row.late_by)) : Json()},
+                               {"away", row.view->away},
+                               {"why", row.why},
+                               {"elsewhere", ElsewhereJson(row.elsewhere)}},
+                              *row.view));
   }
   return json;
 }
 
 std::string AsCsv(const std::vector<Row>& rows) {
-  Table table({"name", "state", "purged_through", "interval_s", "late_by_s", "away", "why"});
+  Table table({"name", "state", "purged_through", "interval_s", "late_by_s", "away", "why",
+               "last_proved_at", "last_proved_through"});
+  const auto cell = [](Instant time) {
+    return time == purge::kUnknown ? "" : fmt::to_string(ToUnixSeconds(time));
+  };
   for (const Row& row : rows) {
-    table.Add({row.name(), row.state, fmt::to_string(ToUnixSeconds(row.purged_through)),
+    const catalog::PurgeProof last =
+        row.view->Account().LastProved().value_or(catalog::PurgeProof{});
+    table.Add({row.name(), row.state, cell(row.view->PurgedThrough()),
                fmt::to_string(ToSeconds(row.interval())),
                row.late_by ? fmt::to_string(ToSeconds(*row.late_by)) : "",
-               fmt::to_string(fmt::join(row.view->away, " ")), row.why});
+               fmt::to_string(fmt::join(row.view->away, " ")), row.why, cell(last.at),
+               cell(last.purged_through)});
   }
   return table.Csv();
 }
@@ -97,13 +105,14 @@ std::string AsText(const std::vector<Row>& rows) {
     table.Add({row.name(), row.state, PurgedText(*row.view), FormatDuration(row.interval()),
                std::move(late_by), row.why});
   }
-  return table.Text();
+  const std::string_view remark = rows.empty() ? "" : ClockRemark(*rows.front().view);
+  return table.Text() + (remark.empty() ? "" : fmt::format("\nThe times are{}.\n", remark));
 }
 
 Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& options) {
-  const admin::Survey survey = co_await admin::SurveyFleet(cluster);
+  admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
-  co_await admin::RecordPurgedThrough(cluster, survey);
+  survey = co_await admin::Prove(cluster, std::move(survey));
   NEAP_CO_LET(const purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
   const admin::Strays strays(survey);
   std::vector<Row> rows;
@@ -116,6 +125,8 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
     return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us), row.name());
   });
   const Result<> whole = WarnIfPartial(survey);
+  if (const std::string removed = admin::RemovedUnheard(survey); !removed.empty())
+    fmt::print(stderr, "This list may be incomplete: {}.\n", removed);
   if (options.json) co_return Outcome{.json = AsJson(rows), .result = whole};
   co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows), .result = whole};
 }

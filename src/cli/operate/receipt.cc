@@ -18,6 +18,19 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTitle = "Neap erasure receipt\n\n";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
+// No command can see into these, so every receipt lists them.
+constexpr std::string_view kNotCovered =
+    "This receipt speaks only of files in the hosts' data folders. That data may also remain in:\n"
+    "  blocks that a file system or a drive has freed, but not overwritten\n"
+    "  snapshots or copies of those folders, disks or machines\n"
+    "  memory, swap and core dumps\n"
+    "  whatever the tenant or an operator has read or copied out\n"
+    "The names of the database and its families are not erased.\n";
+
+constexpr std::string_view kOneClock =
+    "The hosts are on one machine. The times are by this machine's clock, which no other has "
+    "checked.\n";
+
 struct Receipt {
   const admin::DatabaseView& view;
   std::string claim;
@@ -33,11 +46,11 @@ Result<> Write(const OperatingOptions& options, const std::string& file, const R
   const catalog::Database& record = receipt.view.record;
   const std::string text = fmt::format(
       "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
-      "Places that this did not reach, which may still hold that data:\n{}"
-      "The cluster knows only of the backups that its own commands made or restored.\n",
+      "Copies known to the cluster that this did not reach, which may still hold that data:\n{}"
+      "The cluster knows only of the backups that its own commands made or restored.\n{}\n{}",
       kTitle, record.name, static_cast<std::uint64_t>(record.id), FormatTime(record.created),
       FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
-      Listed(receipt.unreached));
+      Listed(receipt.unreached), receipt.view.on_one_machine ? kOneClock : "", kNotCovered);
   NEAP_LET(const ClusterFile cluster, ReadClusterFile(options.cluster_file));
   NEAP_LET(const std::string message, os::SignText(cluster.access.credentials, text));
   return os::WritePrivateFile(fs::absolute(file), message);
@@ -57,8 +70,11 @@ Result<> Verify(const VerifyOptions& options) {
     return Fail(ErrorKind::kInvalid, "{} is not a sound receipt: {}", options.file,
                 text ? "it is some other signed text" : text.error().message);
   }
-  PrintResult(options.json, {{"text", *text}},
-              *text + "\nThe signature is sound: a member of the cluster wrote the lines above.\n");
+  std::string verdict =
+      "\nThe signature is sound: a member of the cluster wrote the lines above.\n";
+  if (text->find(kNotCovered) == std::string::npos)
+    verdict += fmt::format("\nThey were written by a version that left this out:\n{}", kNotCovered);
+  PrintResult(options.json, {{"text", *text}}, *text + verdict);
   return {};
 }
 

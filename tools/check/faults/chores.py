@@ -131,7 +131,7 @@ class Operator:
         self.record.stopping.wait(0.3)
         name, asked = chance.choice(NOT_COPIED), time.time()
         with contextlib.suppress(CommandFailed):
-            claim = self.cluster.neap("db", "show", name)["purged_through"]
+            claim = self.cluster.neap("db", "show", name)["purged_through"] or 0
             self.check_claim(name, claim, "db show", asked)
 
     def check_claim(self, database: str, purged_through: float, command: str, asked: float) -> None:

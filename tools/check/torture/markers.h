@@ -28,6 +28,10 @@ class Markers {
   // the claim was `asked` for before its host had started on it.
   [[nodiscard]] Result<> CheckClaim(const catalog::Database& record, Instant time,
                                     std::string_view claim, Instant asked = {}) const;
+  // The same for a `purged_through`, which excuses no host that was removed, and only a disk that
+  // went back after it was asked for.
+  [[nodiscard]] Result<> CheckFigure(const catalog::Database& record, Instant time,
+                                     Instant asked) const;
   // The same for a purge that names no folder. Then no disk that went back before is excused.
   [[nodiscard]] Result<> CheckEveryCopy(DbId database, const purge::Elsewhere& elsewhere,
                                         Instant asked) const;

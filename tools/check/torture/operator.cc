@@ -8,6 +8,7 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/placing.h"
+#include "admin/proof.h"
 #include "admin/recovery.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
@@ -191,15 +192,16 @@ Task<Result<>> Operator::PassTheRoleRound(const Tenant& tenant) {
 
 Task<Result<>> Operator::Show(const Tenant& tenant) {
   const Instant asked = cluster_.world().WallTime();
-  NEAP_CO_LET(const admin::DatabaseView view,
+  NEAP_CO_LET(admin::DatabaseView view,
               co_await desk_.Run("db show " + tenant.name, [&](Session& session) {
                 return admin::SurveyDatabase(session, tenant.name);
               }));
-  Note(markers_.CheckClaim(view.record, view.PurgedThrough(), "db show claims too much", asked));
-  co_return co_await desk_.Run("db show, noting the time", [&](Session& session) -> Task<Result<>> {
-    co_await admin::RecordPurgedThrough(session, view);
-    co_return {};
-  });
+  NEAP_CO_LET(view, co_await desk_.Run("db show, asking again",
+                                       [&](Session& session) -> Task<Result<admin::DatabaseView>> {
+                                         co_return co_await admin::Prove(session, view);
+                                       }));
+  Note(markers_.CheckFigure(view.record, view.PurgedThrough(), asked));
+  co_return {};
 }
 
 Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {

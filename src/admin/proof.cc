@@ -1,0 +1,126 @@
+#include "admin/proof.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "admin/unread.h"
+#include "purge/holders.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+constexpr std::size_t kNotesAtOnce = 32;
+
+bool MayHaveFormerHolders(const Database& record) {
+  return !record.former_holders || !record.former_holders->empty();
+}
+
+// `folders` has those that are unread. It lacks the ones that the catalog shows, unless `listed`.
+std::string WhyUnknown(const DatabaseView& view, const purge::Kinship& folders, bool listed) {
+  std::vector<std::string> reasons = folders.UnreadOf(view.record).Clauses();
+  if (std::string why = view.WhyUnmeasured(); !why.empty())
+    reasons.insert(reasons.begin(), std::move(why));
+  for (const auto& [host, replica] : view.replicas) {
+    if (replica.folders_untold)
+      reasons.push_back(host + " has yet to tell the catalog which folders it has started on");
+  }
+  if (!listed && MayHaveFormerHolders(view.record))
+    reasons.emplace_back("only the catalog can tell of the folders that once held it");
+  if (reasons.empty() && view.Account().Through() <= purge::kUnknown)
+    reasons.emplace_back("its times go by a clock that was wrong, or that can't be checked");
+  return fmt::format("{}", fmt::join(reasons, "; "));
+}
+
+void Conclude(const DatabaseView& first, DatabaseView& second, const purge::Kinship& folders,
+              bool listed) {
+  second.why_unknown = WhyUnknown(second, folders, listed);
+  if (second.why_unknown.empty()) second.why_unknown = WhyUnknown(first, purge::Kinship(), true);
+  second.proved = second.why_unknown.empty()
+                      ? std::min(first.Account().Through(), second.Account().Through())
+                      : purge::kUnknown;
+}
+
+// Fails only if the catalog does not answer.
+Task<Result<>> Note(Cluster& cluster, DatabaseView& view) {
+  if (!view.in_catalog || view.record.dropped || view.proved == purge::kUnknown) co_return {};
+  const purge::Account account = view.Account();
+  const catalog::PurgeProof proof{account.now(), view.proved};
+  const std::optional<catalog::PurgeProof> seen = view.record.last_proved;
+  const bool by_fast_clock = seen && account.Ahead(seen->purged_through);
+  const auto note = [&](Database& record) -> Result<> {
+    purge::NoteReached(record, proof.purged_through);
+    auto& last = record.last_proved;
+    if (cluster.runtime().format() >= Format::kV6 &&
+        (!last || last->purged_through < proof.purged_through || (by_fast_clock && last == seen))) {
+      last = proof;
+    }
+    return {};
+  };
+  Database next = view.record;
+  (void)note(next);
+  // The figure of an empty database rises all the time, and would cost a write in every report.
+  const engine::Settings& settings = view.record.settings;
+  const Instant stale = std::max(settings.purge_before, proof.at - settings.interval);
+  const bool idle = account.empty() && !by_fast_clock &&
+                    (seen ? seen->purged_through >= stale : !next.last_proved);
+  if (idle || next == view.record) co_return {};
+  NEAP_CO_LET(const Database stored,
+              co_await io::WithTimeout(cluster.runtime(), kQuickCall,
+                                       cluster.catalog().Update(view.record.id, note)));
+  view.record.last_proved = stored.last_proved;
+  co_return {};
+}
+
+Task<Result<>> ListUnread(Cluster& cluster, purge::Kinship& folders) {
+  NEAP_CO_LET(const catalog::Marks marks, co_await cluster.catalog().ReadMarks());
+  NEAP_CO_LET(auto unread, co_await ReadUnread(cluster, marks));
+  for (purge::Unread& each : unread) folders.Add(std::move(each));
+  co_return {};
+}
+
+}  // namespace
+
+Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
+  purge::Kinship folders;
+  // No second round could prove it, and it would wait for those hosts again.
+  if (!first.away.empty()) {
+    first.proved = purge::kUnknown;
+    first.why_unknown = WhyUnknown(first, folders, true);
+    co_return first;
+  }
+  DatabaseView second = co_await View(cluster, first.record);
+  second.in_catalog = first.in_catalog;
+  bool listed = false;
+  if (second.in_catalog && MayHaveFormerHolders(second.record)) {
+    co_await AskFormerHolders(cluster, second.record, folders);
+    listed = (co_await io::WithTimeout(cluster.runtime(), kQuickCall, ListUnread(cluster, folders)))
+                 .has_value();
+  }
+  Conclude(first, second, folders, listed);
+  (void)co_await Note(cluster, second);
+  co_return second;
+}
+
+Task<Survey> Prove(Cluster& cluster, Survey first) {
+  Survey second = co_await SurveyFleetAgain(cluster, first);
+  purge::Kinship folders;
+  AddUnread(cluster, second, folders);
+  std::map<DbId, const DatabaseView*> earlier;
+  for (const DatabaseView& view : first.databases) earlier[view.record.id] = &view;
+  for (DatabaseView& view : second.databases) {
+    if (const auto found = earlier.find(view.record.id); found != earlier.end()) {
+      Conclude(*found->second, view, folders, view.in_catalog);
+    } else {
+      view.why_unknown = "it appeared while the hosts were being asked";
+    }
+  }
+  (void)co_await ForEach(second.databases.size(), kNotesAtOnce,
+                         [&](std::size_t i) { return Note(cluster, second.databases[i]); });
+  co_return second;
+}
+
+}  // namespace neap::admin
