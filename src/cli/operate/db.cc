@@ -2,6 +2,7 @@
 #include "admin/creating.h"
 #include "admin/erasing.h"
 #include "admin/placing.h"
+#include "admin/proof.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
 #include "admin/strays.h"
@@ -98,7 +99,7 @@ struct SetOptions : NamedOptions {
     if (password || generate_password) return admin::CheckPassword(password);
     if (change.overlap > 0s)
       return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
-    if (change.settings != admin::SettingsChange{} || change.unpin ||
+    if (change.settings != admin::SettingsChange{} || change.replicas || change.unpin ||
         !change.add_families.empty() || change.default_ttl || change.max_ttl)
       return {};
     return Fail(ErrorKind::kInvalid, "name something to set");
@@ -146,8 +147,9 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   NEAP_CO_LET(const std::string cost,
               co_await WeighChange(cluster, options.name, change.settings, options.yes));
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
-  NEAP_CO_LET(Outcome outcome,
-              co_await Done(cluster, std::move(record), fmt::format("Changed {}.", options.name)));
+  std::string done = fmt::format("Changed {}.", options.name);
+  if (change.replicas) done += fmt::format(" Its replicas are on {}.", Join(record.wanted));
+  NEAP_CO_LET(Outcome outcome, co_await Done(cluster, std::move(record), std::move(done)));
   outcome.text += cost + Remark(change);
   if (options.generate_password) {
     outcome.json["password"] = password.generated;
@@ -160,6 +162,8 @@ void AddSet(CLI::App& db) {
   auto [command, options] =
       AddNamed(db, "set", "Change a database's settings or password while it runs", Set);
   AddSettingsFlags(command, options.change.settings);
+  command.add_option("--replicas", options.change.replicas, "How many copies it has")
+      ->type_name("N");
   CLI::Option* password = command.add_option("--password", options.password, "A new password");
   CLI::Option* generate =
       command
@@ -220,13 +224,12 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
                         options.name, time);
   if (!purge.elsewhere.empty()) text += "That data may still lie elsewhere:\n";
   for (const std::string& clause : purge.elsewhere.Clauses()) text += "  " + clause + "\n";
-  co_return Outcome{{{"name", options.name},
-                     {"requested", TimeJson(purge.requested)},
-                     {"purged_through", TimeJson(purge.view.PurgedThrough())},
-                     {"done", purge.done()},
-                     {"elsewhere", ElsewhereJson(purge.elsewhere)}},
-                    std::move(text),
-                    WritePurgeReceipt(options, options.receipt, purge)};
+  co_return Outcome{WithPurged({{"name", options.name},
+                                {"requested", TimeJson(purge.requested)},
+                                {"done", purge.done()},
+                                {"elsewhere", ElsewhereJson(purge.elsewhere)}},
+                               purge.view),
+                    std::move(text), WritePurgeReceipt(options, options.receipt, purge)};
 }
 
 struct DropOptions : NamedOptions {
@@ -386,7 +389,8 @@ Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOption
   std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
                                  view.record.config.primary, options.name, loss);
   if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
-  co_return Outcome{DatabaseJson(view), text};
+  const admin::DatabaseView proved = co_await admin::Prove(cluster, view);
+  co_return Outcome{DatabaseJson(proved), text};
 }
 
 }  // namespace
