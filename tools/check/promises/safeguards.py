@@ -74,7 +74,9 @@ class Safeguards(Drills):
         folder = f"{self.fleet.scratch}/backups/{witness.name}"
 
         def through(db: str) -> float:
-            return (self.fleet.ask("db", "show", db) or {}).get("purged_through") or 0
+            shown = self.fleet.ask("db", "show", db) or {}
+            return (shown.get("purged_through")
+                    or (shown.get("last_proved") or {}).get("purged_through") or 0)
 
         def expect_kept(db: str, after: str) -> None:
             self.pen.probe("C5", until(lambda: through(db) >= before, 20),
