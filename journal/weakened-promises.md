@@ -24,7 +24,7 @@ The ids are those of [the audit's list](../tools/check/promises/PROMISES.md). Ea
 | 17 | B10 | Through repeated outages, the peak may be one fleet over the time left open | must stay; **open: 7.13** | [The whole fleet must fit in that time](bugs/7.13-weakened-promises.md#what-no-scheduler-can-keep), or be late. That Neap passes even this bound is the bug |
 | 18 | S9 | The 20 s hold only up to 24,000 databases | must stay; **open: 8.20** | [Each database's first write takes some CPU](bugs/8.20-one-change-for-each-database.md), so the promise must name a number. That does not show that it must be this one. `ManyDatabasesTest.SoShouldOneOf240000` |
 | 19 | S9 | The replicas that survive must have been in sync | must stay | [One that was out of sync can't tell whether its peer's disk went back](bugs/9.14-two-hosts-of-three.md). It is still listed as 9.14 |
-| 20 | W23 | With one replica, a later start waits instead of taking over | must stay | [The copy may lack writes that only the original has](bugs/1.15-two-starts.md). Taking over lost them, which is [23.110](bugs/23.110-an-old-clone-of-an-only-replica.md), still open for the last 0.2 s |
+| 20 | W23 | With one replica, a later start waits instead of taking over | must stay | [The copy may lack writes that only the original has](bugs/1.15-two-starts.md). Taking over lost them, which is [23.110](bugs/23.110-an-old-clone-of-an-only-replica.md). Since 0.6 [no database has one replica](two-replicas-at-least.md) |
 | 21 | P3 | A disk that went back is excused until its host answers `/ready` | must stay | [A start that reaches nobody changes nothing that others see](bugs/4.1-old-disks.md#when-a-host-has-started) |
 | 22 | C5 | A restore's `purged_through` may be unknown | must stay | [A backup by one right clock is byte for byte one that a fast clock could have made](bugs/10.89-a-restore-and-a-fast-clock.md) |
 

@@ -8,7 +8,7 @@ start only. An only replica needs no lease at all.
 
 **Fix.** A voter answers a fence only once the leases that it has granted are over. That needs no new field, so it holds at every format.
 
-A start that could lead an only replica waits for [proof](../../docs/replication.md#two-starts-of-one-host) that the last one on its folder has ended
+Until [the mode was removed](../two-replicas-at-least.md), a start that could lead an only replica waited for proof that the last one on its folder has ended
 (`catalog/tenures.h`). The catalog keeps that start for each folder, so a start on an empty folder in between hides nothing. The label keeps the
 folder's place, for when the catalog is lost. A host that wakes from a gap of a second asks etcd before an only replica answers (`Vigil`, since retired).
 

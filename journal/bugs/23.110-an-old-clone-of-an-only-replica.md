@@ -1,6 +1,6 @@
 # 23.110: a clone of an only replica's machine took over with old data
 
-**Fixed, unless the clone lacks only the last 0.2 s of writes.**
+**Fixed in 0.6, where [no database has one replica](../two-replicas-at-least.md).** This page is about the fix in 0.5, which left the last 0.2 s of writes.
 
 **Found by** a comparison of the manual with the promises, by a model that had written neither. [1.15](1.15-two-starts.md) had left it as a limit.
 
@@ -22,7 +22,7 @@ A copy that lacks any write lacks the latest, so the eight logs that were writte
 **Cost,** by counting; not timed. Up to five writes to etcd a second for a host whose only replicas are written, and 100 for a fleet. No request waits for them. Every host looks over its replicas once a second, or five times if it has had an only replica.
 A start reads one more key, and with a note it opens its folders before it enlists. An only replica whose disk has gone back now holds up its whole host, where it used to serve old data.
 
-## What stays
+## What stayed
 
 The original is cloned, acknowledges a write, and dies before its next note. The clone and etcd then hold exactly what they would if the machine had lost power when it was cloned, and a reboot must serve by itself.
 So only a write to etcd before each reply could tell them apart. That makes etcd a second replica of every log's end: a whole fleet's commits would pass through one log, and stay in its history for five minutes.
@@ -30,4 +30,4 @@ Databases with three replicas need that etcd to fail over, and `--replicas 2` al
 
 **Why it was missed.** The simulation and the tests cloned a machine only once it was frozen or cut off, so no clone lacked anything.
 
-**Tests.** `AnOldClone`, in `tests/host/twin_lease_test.cc`. `ShouldWaitThoughTheOriginalDiedRightAfterThatWrite` is expected to fail.
+**Tests.** `AnOldClone`, in `tests/host/twin_lease_test.cc`. `OrIfTheOriginalDiedRightAfterThatWrite` was expected to fail with one replica, and passes with two.
