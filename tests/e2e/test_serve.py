@@ -61,7 +61,7 @@ def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):
 
 def test_init_refuses_hosts_on_one_machine_with_other_nodes_on_another(tmp_path):
     here, there = MACHINES[:2]
-    for workers, etcd in (([there], [here]), ([here], MACHINES)):
+    for workers, etcd in (([there], [here] * 3), ([here], MACHINES)):
         said = refusal("init", "--dir", tmp_path, "--hosts", f"{here},{here},{here}",
                        "--workers", ",".join(workers), "--etcd", ",".join(etcd))
         assert f"add a host on a second machine, such as {there}" in said
