@@ -44,6 +44,17 @@ std::vector<Finding> CheckCatalogStore(const admin::Survey& survey) {
           "See \"Mend etcd\" in the runbook.");
     }
   }
+  const auto is_elsewhere = [&](const admin::HostView& host) {
+    return catalog::MachineOf(host.node) != catalog::MachineOf({.peer = members.front().address});
+  };
+  if (members.size() == 1 && std::ranges::any_of(survey.hosts, is_elsewhere)) {
+    findings.push_back({Severity::kProblem,
+                        "etcd",
+                        "etcd has one member, though the cluster is on several machines. If its "
+                        "folder went back, acknowledged writes could be lost.",
+                        "Run `neap init` again, with five or three machines in --etcd.",
+                        {members.front().address}});
+  }
   return findings;
 }
 

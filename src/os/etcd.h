@@ -20,6 +20,7 @@ inline constexpr std::chrono::seconds kWatchProgressInterval = 5s;
 // The most that etcd advises. Before 3.6 a member doesn't say what it was given.
 inline constexpr std::uint64_t kEtcdQuotaBytes = 8 * kGiB;
 
+struct EtcdPosition;
 struct EtcdRoster;
 
 class Etcd final : public io::Consensus {
@@ -44,6 +45,11 @@ class Etcd final : public io::Consensus {
 
   // The members as they are now. It takes a quorum.
   Task<Result<EtcdRoster>> ReadRoster();
+  // Has a quorum commit an entry that changes nothing. It works under any alarm.
+  Task<Result<>> CommitNothing();
+  // AskAcknowledged in etcd_roster.h, of whichever of the roster's members leads now.
+  Task<Result<std::optional<EtcdPosition>>> ReadAcknowledged(EtcdRoster roster,
+                                                             std::uint64_t member);
 
   // These name a member by its peer address, and are safe to repeat. They refuse a change after
   // which the members that run would be no majority.

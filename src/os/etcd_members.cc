@@ -7,6 +7,8 @@ namespace {
 
 using Json = EtcdGateway::Json;
 
+constexpr Duration kLeaderAskLimit = 2s;
+
 Task<Etcd::Member> Describe(EtcdGateway& gateway, std::size_t endpoint) {
   Etcd::Member member{.address = gateway.endpoints()[endpoint].address};
   const Result<Json> status = co_await gateway.Ask(endpoint, "/v3/maintenance/status");
@@ -58,6 +60,23 @@ std::optional<Instant> Etcd::CertificateEnds() const {
 Task<Result<EtcdRoster>> Etcd::ReadRoster() {
   NEAP_CO_LET(const Json list, co_await gateway_.ReadOnceCurrent("/v3/cluster/member/list"));
   co_return ParseRoster(list);
+}
+
+Task<Result<>> Etcd::CommitNothing() {
+  // It ends the alarm NONE, which is never raised.
+  const Json request = {{"action", "DEACTIVATE"}};
+  NEAP_CO_TRY(co_await gateway_.Read("/v3/maintenance/alarm", request));
+  co_return {};
+}
+
+Task<Result<std::optional<EtcdPosition>>> Etcd::ReadAcknowledged(EtcdRoster roster,
+                                                                 std::uint64_t member) {
+  NEAP_CO_LET(const Json status, co_await gateway_.ReadOnceCurrent("/v3/maintenance/status"));
+  const auto leader =
+      std::ranges::find(roster.members, IdOf(Field(status, "leader")), &EtcdRoster::Member::id);
+  if (leader == roster.members.end() || !leader->started())
+    co_return Fail(ErrorKind::kUnavailable, "etcd's leader is not known");
+  co_return co_await AskAcknowledged(runtime_, network_, leader->client, member, kLeaderAskLimit);
 }
 
 Task<Result<>> Etcd::RemoveMember(Address peer) {

@@ -6,22 +6,14 @@
 #include <algorithm>
 #include <array>
 #include <boost/endian/conversion.hpp>
-#include <fstream>
 
-#include "base/codec.h"
 #include "os/etcd_gateway.h"
 #include "os/http_socket.h"
 
 namespace neap::os {
 namespace {
 
-namespace fs = std::filesystem;
 using Json = nlohmann::json;
-
-// A file of the log begins with a checksum's record, and then the one with the ids.
-constexpr std::size_t kLogHeadBytes = 128;
-constexpr std::size_t kLengthBytes = 8;
-constexpr std::uint64_t kIdentityRecord = 1;
 
 const unsigned char* Unsigned(const char* bytes) {
   return reinterpret_cast<const unsigned char*>(bytes);
@@ -31,13 +23,6 @@ std::uint64_t IdFrom(std::string_view bytes) {
   std::array<unsigned char, SHA_DIGEST_LENGTH> digest{};
   SHA1(Unsigned(bytes.data()), bytes.size(), digest.data());
   return boost::endian::load_big_u64(digest.data());
-}
-
-// A peer writes it as a number, and the gateway as a string.
-std::uint64_t IdOf(const Json& field) {
-  if (field.is_number_unsigned()) return field.get<std::uint64_t>();
-  std::uint64_t id = 0;
-  return field.is_string() && absl::SimpleAtoi(field.get<std::string>(), &id) ? id : 0;
 }
 
 Address AddressOf(const Json& urls) {
@@ -61,7 +46,25 @@ Result<EtcdRoster> RosterOf(std::uint64_t cluster, const Json& members) {
   return roster;
 }
 
+Task<Result<http::response<http::string_body>>> Get(io::Runtime& runtime, Network& network,
+                                                    Address address, std::string path,
+                                                    Duration limit) {
+  HttpSocket socket(network.DialServer(address, /*tls=*/true).stream);
+  http::request<http::string_body> request(http::verb::get, path, 11);
+  request.set(http::field::host, address);
+  socket.Send(request);
+  http::response_parser<http::string_body> parser;
+  NEAP_CO_TRY(co_await io::WithTimeout(runtime, limit, socket.Read(parser)));
+  co_return parser.release();
+}
+
 }  // namespace
+
+std::uint64_t IdOf(const Json& field) {
+  if (field.is_number_unsigned()) return field.get<std::uint64_t>();
+  std::uint64_t id = 0;
+  return field.is_string() && absl::SimpleAtoi(field.get<std::string>(), &id) ? id : 0;
+}
 
 const EtcdRoster::Member* EtcdRoster::Find(const Address& peer) const {
   const auto found = std::ranges::find(members, peer, &Member::peer);
@@ -79,19 +82,29 @@ Result<EtcdRoster> ParseRoster(const Json& reply) {
 
 Task<Result<EtcdRoster>> AskRoster(io::Runtime& runtime, Network& network, Address peer,
                                    Duration limit) {
-  HttpSocket socket(network.DialServer(peer, /*tls=*/true).stream);
-  http::request<http::string_body> request(http::verb::get, "/members", 11);
-  request.set(http::field::host, peer);
-  socket.Send(request);
-  http::response_parser<http::string_body> parser;
-  NEAP_CO_TRY(co_await io::WithTimeout(runtime, limit, socket.Read(parser)));
-  const Json members = Json::parse(parser.get().body(), nullptr, false);
+  NEAP_CO_LET(const auto response, co_await Get(runtime, network, peer, "/members", limit));
+  const Json members = Json::parse(response.body(), nullptr, false);
   std::uint64_t cluster = 0;
   if (members.is_discarded() ||
-      !absl::SimpleHexAtoi(std::string(parser.get()["X-Etcd-Cluster-ID"]), &cluster)) {
+      !absl::SimpleHexAtoi(std::string(response["X-Etcd-Cluster-ID"]), &cluster)) {
     co_return Fail(ErrorKind::kUnknown, "it does not answer as etcd does");
   }
   co_return RosterOf(cluster, members);
+}
+
+Task<Result<std::optional<EtcdPosition>>> AskAcknowledged(io::Runtime& runtime, Network& network,
+                                                          Address leader, std::uint64_t member,
+                                                          Duration limit) {
+  NEAP_CO_LET(const auto response, co_await Get(runtime, network, leader, "/debug/vars", limit));
+  const Json variables = Json::parse(response.body(), nullptr, false);
+  const Json& raft = Field(variables, "raft.status");
+  const Json& state = Field(raft, "raftState");
+  if (state.is_string() && state != "StateLeader")
+    co_return Fail(ErrorKind::kUnavailable, "etcd at {} no longer leads", leader);
+  const Json& match =
+      Field(Field(Field(raft, "progress"), fmt::format("{:x}", member).c_str()), "match");
+  if (!match.is_number_unsigned()) co_return std::nullopt;
+  co_return EtcdPosition{.term = IdOf(Field(raft, "term")), .index = IdOf(match)};
 }
 
 EtcdIdentity FirstIdentity(const std::vector<Address>& peers, const Address& peer,
@@ -103,37 +116,6 @@ EtcdIdentity FirstIdentity(const std::vector<Address>& peers, const Address& pee
   for (std::uint64_t& id : ids) boost::endian::native_to_big_inplace(id);
   return {IdFrom({reinterpret_cast<const char*>(ids.data()), ids.size() * sizeof(ids.front())}),
           id_at(peer)};
-}
-
-std::optional<EtcdIdentity> ReadIdentity(const fs::path& log_folder) {
-  std::string head(kLogHeadBytes, '\0');
-  std::error_code unreadable;
-  for (fs::directory_iterator file(log_folder, unreadable), end; file != end;
-       file.increment(unreadable)) {
-    if (file->path().extension() != ".wal") continue;
-    std::ifstream(file->path(), std::ios::binary).read(head.data(), kLogHeadBytes);
-    break;
-  }
-  // Each record follows its length, and is padded to a multiple of that length's size.
-  const std::size_t first_bytes = *Unsigned(head.data());
-  const std::size_t second = (2 + (first_bytes + kLengthBytes - 1) / kLengthBytes) * kLengthBytes;
-  if (second >= head.size()) return std::nullopt;
-
-  // In protobuf: the record's type, its checksum, the size of its data, and then the two ids.
-  const Bytes record(head.substr(second));
-  Decoder decoder(record);
-  bool as_expected = true;
-  const auto take = [&](std::uint64_t tag) {
-    as_expected &= decoder.Take<std::uint64_t>() == tag;
-    return decoder.Take<std::uint64_t>();
-  };
-  const std::uint64_t type = take(0x08);
-  take(0x10);
-  take(0x1a);
-  const std::uint64_t member = take(0x08);
-  const std::uint64_t cluster = take(0x10);
-  if (type != kIdentityRecord || !as_expected || decoder.failed()) return std::nullopt;
-  return EtcdIdentity{cluster, member};
 }
 
 }  // namespace neap::os

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -16,6 +15,11 @@ namespace neap::os {
 struct EtcdIdentity {
   std::uint64_t cluster = 0;
   std::uint64_t member = 0;  // One that has been removed is never used again.
+};
+
+struct EtcdPosition {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
 };
 
 struct EtcdRoster {
@@ -35,6 +39,9 @@ struct EtcdRoster {
   std::vector<Member> members;
 };
 
+// A peer writes it as a number, and the gateway as a string. Zero if it is neither.
+[[nodiscard]] std::uint64_t IdOf(const nlohmann::json& field);
+
 // From the gateway's list of members.
 Result<EtcdRoster> ParseRoster(const nlohmann::json& reply);
 
@@ -42,11 +49,14 @@ Result<EtcdRoster> ParseRoster(const nlohmann::json& reply);
 Task<Result<EtcdRoster>> AskRoster(io::Runtime& runtime, Network& network, Address peer,
                                    Duration limit);
 
+// Asks the leader, at its client address, for its term and for the last entry that `member` has
+// acknowledged to it in that term. Nothing if this version of etcd does not tell.
+Task<Result<std::optional<EtcdPosition>>> AskAcknowledged(io::Runtime& runtime, Network& network,
+                                                          Address leader, std::uint64_t member,
+                                                          Duration limit);
+
 // The ids that the member at `peer` has in an etcd that `peers` begin with that token.
 [[nodiscard]] EtcdIdentity FirstIdentity(const std::vector<Address>& peers, const Address& peer,
                                          const std::string& token);
-
-// The ids at the head of a member's log, unless they can't be read.
-[[nodiscard]] std::optional<EtcdIdentity> ReadIdentity(const std::filesystem::path& log_folder);
 
 }  // namespace neap::os

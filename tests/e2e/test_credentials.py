@@ -1,6 +1,7 @@
 """Credentials that are replaced while the cluster serves."""
 
 import contextlib
+import json
 import os
 import shutil
 import socket
@@ -64,6 +65,15 @@ class Deployment:
             wait_until(lambda: [one["up"] and not one["alarms"]
                                 for one in self.cluster.json("status")["etcd"]] == [True] * 3)
 
+    def lose_catalog(self):
+        members = self.cluster.names("etcd")
+        for member in members:
+            self.nodes[member].kill()
+            self.nodes[member].wait()
+            shutil.rmtree(self.configs[member].parent / "data" / member)
+        for member in members:
+            self.start(member)
+
     def doctor(self):
         return self.cluster.run("doctor", check=False).stdout
 
@@ -118,14 +128,36 @@ def test_no_step_comes_too_soon_while_the_catalog_is_lost(deploy):
     for machine in MACHINES:
         shutil.copytree(fleet.site / "machines" / machine / "credentials",
                         fleet.machines / machine / "credentials", dirs_exist_ok=True)
-    members = fleet.cluster.names("etcd")
-    for member in members:
-        fleet.nodes[member].kill()
-        fleet.nodes[member].wait()
-        shutil.rmtree(fleet.configs[member].parent / "data" / member)
-    for member in members:
-        fleet.start(member)
+    fleet.lose_catalog()
     wait_until(lambda: "etcd at" not in (why := refusal(*rotate)) and "host-2" in why)
+
+
+def test_renew_does_not_claim_every_machine_while_the_catalog_is_lost(deploy):
+    """Bug 24.41."""
+    fleet = deploy(False)
+    renew = ["credentials", "renew", "--dir", fleet.site]
+    fleet.cluster.create("acme")
+    assert "Every machine" in neap(*renew).stdout
+    fleet.lose_catalog()
+    wait_until(lambda: "was lost" in fleet.cluster.json("status")["catalog"])
+    said = neap(*renew).stdout
+    assert "Every machine" not in said and "may have been left out" in said
+    assert json.loads(neap(*renew, "--json").stdout)["complete"] is False
+    fleet.cluster.run("catalog", "rebuild")
+    assert "Every machine" in neap(*renew).stdout
+
+
+@pytest.mark.parametrize("command", ["rotate", "renew"])
+def test_a_run_that_was_killed_between_key_and_certificate_is_run_again(deploy, command):
+    """Bug 24.40."""
+    fleet = deploy(True)
+    shutil.copy(fleet.site / "machines" / MACHINES[0] / "credentials/key.pem",
+                fleet.site / "credentials/key.pem")
+    assert "key values mismatch" in fleet.cluster.run("status", check=False).stderr
+    wait_until(lambda: any(words in neap("credentials", command, "--dir", fleet.site,
+                                         check=False).stdout
+                           for words in ("Step 1 of 3", "Every machine")))
+    assert fleet.cluster.json("status")["catalog"] == "ok"
 
 
 def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):

@@ -181,47 +181,119 @@ def copy_folders(cluster, *members):
     return put_back
 
 
-class ChangeLost(Exception):
-    pass
+def reads_catalog(cluster):
+    return "cannot read" not in catalog_state(cluster)
 
 
-@pytest.mark.xfail(reason="bug 23.60: a member votes though its folder has gone back",
-                   raises=ChangeLost, strict=True)
+def log_since(cluster, member):
+    """Returns a function that gives what the member has logged from now on."""
+    before = len(cluster.log(member))
+    return lambda: cluster.log(member)[before:]
+
+
 def test_a_member_on_an_old_folder_does_not_elect_one_that_is_behind(cluster, serve):
-    cluster.kill(*MEMBERS)
+    """Bug 23.60."""
+    cluster.kill("etcd-0")
     put_back = copy_folders(cluster, "etcd-0")
-    majority = [serve("etcd-0"), serve("etcd-1")]
+    cluster.restart()
+    cluster.kill("etcd-2")
     wait_until(lambda: catalog_state(cluster) == "ok")
     cluster.create("acme").set("kept", "yes")
-    for member in majority:
-        stop(member)
+    cluster.kill(*MEMBERS)
     put_back()
-    serve("etcd-0")
-    serve("etcd-2")
-    # Once the bug is fixed these two wait, and etcd-1 must be started here.
-    wait_until(lambda: "cannot read" not in catalog_state(cluster))
-    if "catalog rebuild" in (state := catalog_state(cluster)):
-        raise ChangeLost(state)
+    said = log_since(cluster, "etcd-0")
+    serve("etcd-0"), serve("etcd-2")
+    wait_until(lambda: "etcd-0 waits for etcd-1" in said() or reads_catalog(cluster))
+    assert not reads_catalog(cluster)
+
+    serve("etcd-1")
+    wait_until(lambda: members_up(cluster) == 3 and catalog_state(cluster) == "ok")
+    cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_four_of_five_start_though_one_is_old_and_two_are_behind(cluster, serve):
+    """Bug 23.60. The three that lack the database come first by name."""
+    cluster.kill("etcd-0")
+    put_back = copy_folders(cluster, "etcd-0")
+    cluster.restart()
+    cluster.kill("etcd-1", "etcd-2")
+    wait_until(lambda: catalog_state(cluster) == "ok")
+    cluster.create("acme")
+    cluster.kill("etcd")
+    put_back()
+    said = log_since(cluster, "etcd-0")
+    for member in MEMBERS:
+        serve(member)
+    wait_until(lambda: "waits for etcd-3 and etcd-4" in said() or reads_catalog(cluster))
+    assert not reads_catalog(cluster)
+
+    serve("etcd-3")
+    wait_until(lambda: members_up(cluster) == 4 and catalog_state(cluster) == "ok")
+    cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+def ask_member(cluster, member, path, body=b"{}"):
+    keys = cluster.dir / "credentials"
+    context = ssl.create_default_context(cafile=keys / "ca.pem")
+    context.load_cert_chain(keys / "cert.pem", keys / "key.pem")
+    with urllib.request.urlopen(f"https://{cluster.node(member)['client']}/v3/{path}", body,
+                                context=context) as reply:
+        return json.load(reply)
+
+
+def id_of(cluster, member):
+    return ask_member(cluster, member, "maintenance/status")["header"]["member_id"]
+
+
+NO_SPACE = b'{"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}'
+
+
+def test_members_keep_their_ids_through_restarts_even_when_etcd_is_full(cluster):
+    ids = [id_of(cluster, member) for member in MEMBERS]
+    ask_member(cluster, "etcd-0", "maintenance/alarm", NO_SPACE)
+    for stopped in (*MEMBERS, "etcd"):
+        cluster.restart(stopped)
+    assert [id_of(cluster, member) for member in MEMBERS] == ids
+
+
+def test_a_member_that_goes_back_beside_its_leader_does_not_stay_down(cluster, serve):
+    """etcd panics if it lacks an entry that it has acknowledged to the present leader."""
+    leader = ask_member(cluster, "etcd-0", "maintenance/status")["leader"]
+    member, other = [one for one in MEMBERS if id_of(cluster, one) != leader][:2]
+    cluster.kill(member)
+    put_back = copy_folders(cluster, member)
+    cluster.restart()
+    cluster.create("acme")
+    ask_member(cluster, member, "kv/range", b'{"key": "AA=="}')  # It has then caught up.
+    cluster.kill(member)
+    put_back()
+    serve(member)
+    wait_until(lambda: members_up(cluster) == 3)
+    cluster.kill(other)
+    wait_until(lambda: cluster.run("db", "set", "acme", "--interval", "1h",
+                                   check=False).returncode == 0)
 
 
 @pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_a_majority_that_has_gone_back_does_not_erase_a_later_member(cluster, serve):
     """Bug 24.100."""
     folder = Path(cluster.node("etcd-2")["dir"])
-    cluster.kill(*MEMBERS, "etcd-3", "etcd-4")
-    put_back = copy_folders(cluster, "etcd-0", "etcd-1")
+    others = [member for member in cluster.names("etcd") if member != "etcd-2"]
+    cluster.kill("etcd")
+    put_back = copy_folders(cluster, *others)
     shutil.rmtree(folder)
-    running = [serve(member) for member in [*MEMBERS, "etcd-3"]]
-    wait_until(lambda: members_up(cluster) == 4)
+    cluster.up()
     cluster.create("only-known-later")
-    for member in running:
-        stop(member)
+    wait_until(lambda: any(b"only-known-later" in log.read_bytes()
+                           for log in folder.glob("member/wal/*.wal")))
+    cluster.kill("etcd")
     put_back()
-    for member in ("etcd-0", "etcd-1", "etcd-4"):
+    for member in others:
         serve(member)
-    wait_until(lambda: members_up(cluster) == 3 and "cannot read" not in catalog_state(cluster))
+    wait_until(lambda: members_up(cluster) == 4 and reads_catalog(cluster))
     serve("etcd-2")
-    wait_until(lambda: members_up(cluster) == 4)
+    wait_until(lambda: members_up(cluster) == 5)
     assert any(b"only-known-later" in log.read_bytes() for log in folder.glob("*/wal/*.wal"))
 
 
@@ -238,12 +310,7 @@ def test_a_dead_member_and_an_alarm_are_reported(cluster):
 
     cluster.up()
     wait_until(lambda: members_up(cluster) == 3)
-    keys = cluster.dir / "credentials"
-    member = ssl.create_default_context(cafile=keys / "ca.pem")
-    member.load_cert_chain(keys / "cert.pem", keys / "key.pem")
-    urllib.request.urlopen(f"https://{cluster.node('etcd-0')['client']}/v3/maintenance/alarm",
-                           b'{"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": "1"}',
-                           context=member).close()
+    ask_member(cluster, "etcd-0", "maintenance/alarm", NO_SPACE)
     wait_until(lambda: "NOSPACE" in "".join(etcd_findings(cluster)))
 
 
@@ -372,9 +439,90 @@ def test_a_member_is_given_another_machine(tmp_path, port):
     assert not (tmp_path / "machines" / MACHINES[1] / "etcd-1.toml").exists()
 
 
+class Site:
+    """Runs the nodes of a folder that `neap init` made."""
+
+    def __init__(self, folder, running):
+        self.folder, self.running, self.nodes = folder, running, {}
+        self.cluster = Cluster(folder)
+
+    def stop(self, *names):
+        for name in names:
+            stop(self.nodes.pop(name))
+
+    def start(self, *names):
+        """With no names, all that aren't running."""
+        for config in self.folder.glob("machines/*/*.toml"):
+            if config.stem in names or (not names and config.stem not in self.nodes):
+                self.nodes[config.stem] = self.running.enter_context(serving(config))
+
+
+@pytest.fixture
+def site(tmp_path, port):
+    with contextlib.ExitStack() as running:
+        yield Site(tmp_path, running)
+
+
+def test_two_members_stop_waiting_once_the_third_has_another_machine(site, port):
+    replace = ["etcd", "replace", "etcd-1", "--to", "127.0.0.4", "--dir", site.folder,
+               "--port", port]
+    init(site.folder, port)
+    site.start()
+    wait_until(lambda: all_ready(site.cluster) and members_up(site.cluster) == 3)
+    site.cluster.create("acme")
+    site.stop(*MEMBERS)
+    assert "still have their data" in neap(*replace, "--majority-lost").stdout
+    site.start()
+    wait_until(lambda: catalog_state(site.cluster) == "ok")
+    neap(*replace)
+    wait_until(lambda: members_up(site.cluster) == 3)
+    site.cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+@pytest.mark.parametrize("before, after", [(1, 3), (1, 5), (3, 5)])
+def test_init_adds_members(site, port, before, after):
+    def init_with(members, hosts, run=neap):
+        machines = [f"127.0.0.{number + 1}" for number in range(members)]
+        return run("init", "--dir", site.folder, "--port", port, "--data", "data", "--etcd",
+                   ",".join(machines), "--hosts", ",".join(hosts), "--workers", MACHINES[0])
+
+    cluster, hosts = site.cluster, [MACHINES[0]] * 3 if before == 1 else MACHINES
+    assert ("Five members" in init_with(before, hosts).stdout) == (before == 3)
+    site.start()
+    wait_until(lambda: all_ready(cluster) and members_up(cluster) == before)
+    cluster.create("acme").set("kept", "yes")
+    hosts = [*hosts, MACHINES[1]]
+    if before == 1:
+        assert "only for a cluster on one machine" in init_with(1, hosts, run=refusal)
+
+    old = sorted(site.nodes)
+    assert f"counts {after} members up" in init_with(after, hosts).stdout
+    site.start()
+    wait_until(lambda: members_up(cluster) == after, 180)
+    for name in old:
+        site.stop(name), site.start(name)
+        wait_until(lambda: all_ready(cluster) and members_up(cluster) == after)
+    site.stop(*[f"etcd-{number}" for number in range(after // 2)])
+    wait_until(lambda: cluster.run("db", "set", "acme", "--interval", "1h",
+                                   check=False).returncode == 0)
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    assert cluster.redis("acme").get("kept") == b"yes"
+
+
+def test_doctor_names_a_lone_member_of_a_cluster_on_several_machines(site, port):
+    init(site.folder, port)
+    site.start()
+    wait_until(lambda: all_ready(site.cluster))
+    assert "has one member" not in site.cluster.run("doctor", check=False).stdout
+    settings = json.loads(site.cluster.file.read_text())
+    site.cluster.file.write_text(json.dumps(settings | {"etcd": settings["etcd"][:1]}))
+    wait_until(lambda: "Run `neap init` again" in site.cluster.run("doctor", check=False).stdout)
+
+
 @pytest.mark.parametrize("version, experimental", [("3.5.21", 2), ("3.6.0", 0), ("3.7.5", 0)])
 def test_each_version_of_etcd_gets_the_flags_that_it_knows(tmp_path, port, version, experimental):
-    init(tmp_path, port)
+    neap("init", "--dir", tmp_path, "--port", port, "--data", "data", "--etcd", MACHINES[0],
+         "--hosts", MACHINES[0], "--workers", MACHINES[0])
     stand_in = tmp_path / "etcd"
     stand_in.write_text(f'#!/bin/sh\necho "etcd Version: {version}" "$@"\n')
     stand_in.chmod(0o700)

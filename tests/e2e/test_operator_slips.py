@@ -1,6 +1,7 @@
 """The operator's commands after a slip or a mishap: a copied folder, a lost link, a silent host."""
 
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -131,11 +132,11 @@ def test_etcd_replace_works_once_the_majority_has_come_back(deploy, port):  # no
         return sum(one["up"] and not one["alarms"] for one in fleet.cluster.json("status")["etcd"])
 
     wait_until(lambda: members_up() == 3, 120, every=1)
-    for member in ("etcd-1", "etcd-2"):
-        fleet.nodes[member].kill()
-        fleet.nodes[member].wait()
+    fleet.nodes["etcd-1"].kill()
+    fleet.nodes["etcd-1"].wait()
+    fleet.nodes["etcd-2"].send_signal(signal.SIGSTOP)
     neap(*replace, "--majority-lost")
-    fleet.start("etcd-2")
+    fleet.nodes["etcd-2"].send_signal(signal.SIGCONT)
     wait_until(lambda: members_up() == 2, 120, every=1)
 
     assert "It joins by itself" in neap(*replace).stdout

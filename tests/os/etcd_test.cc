@@ -2,9 +2,11 @@
 #include "os/etcd.h"
 
 #include <csignal>
+#include <fstream>
 #include <list>
 
 #include "io/whereabouts.h"
+#include "os/etcd_log.h"
 #include "os/files.h"
 #include "os/process.h"
 #include "tests/os/fixture.h"
@@ -124,6 +126,56 @@ TEST_F(EtcdTest, TellsTheTimeToTheSecond) {
   ASSERT_EQ(clocks.size(), 1);
   EXPECT_GE(clocks[0].second, asked);
   EXPECT_LE(clocks[0].second, runtime().WallTime());
+}
+
+TEST_F(EtcdTest, CommittingNothingAddsAnEntryThatTheLogAndTheLeaderBothShow) {
+  StartCluster(1);
+  Settle("a");
+  const EtcdRoster roster = Do(etcd().ReadRoster());
+  const auto acknowledged = [&] {
+    return Do(etcd().ReadAcknowledged(roster, roster.members.at(0).id)).value_or(EtcdPosition{});
+  };
+  const auto revision = Do(etcd().List("")).revision;
+  const EtcdPosition before = acknowledged();
+  Must(runtime().Run(etcd().CommitNothing()));
+  const EtcdPosition after = acknowledged();
+  EXPECT_GT(after.index, before.index);
+  EXPECT_EQ(Do(etcd().List("")).revision, revision);
+
+  const EtcdLog log = ReadEtcdLog(folder() / members[0].peer / "member/wal").value_or(EtcdLog{});
+  EXPECT_TRUE(roster.Lists(log.identity));
+  EXPECT_EQ(log.term, after.term);
+  EXPECT_EQ(log.last_term, after.term);
+  EXPECT_GE(log.last_index, after.index);
+  EXPECT_LE(log.last_index, acknowledged().index);
+}
+
+TEST_F(EtcdTest, ALogIsReadUpToItsFirstTornRecordInWhicheverFile) {
+  StartCluster(1);
+  const fs::path wal = folder() / members[0].peer / "member/wal";
+  const auto last_index = [&] { return ReadEtcdLog(wal).value_or(EtcdLog{}).last_index; };
+  const auto second_file = [&] {
+    for (const auto& file : fs::directory_iterator(wal)) {
+      if (file.path().filename().native().starts_with("0000000000000001-")) return file.path();
+    }
+    return fs::path();
+  };
+  Settle("a");
+  for (int i = 0; second_file().empty(); ++i)
+    (void)runtime().Run(Add(std::to_string(i), std::string(900 * kKiB, 'v')));
+  const std::uint64_t before = last_index();
+  EXPECT_GT(before, 60);
+  Settle("torn-key");
+  Kill(members[0]);
+  EXPECT_GT(last_index(), before);
+
+  const auto spoil = [](const fs::path& path, std::size_t offset) {
+    std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << "spoilt";
+  };
+  spoil(second_file(), Must(ReadFile(second_file())).find("torn-key"));
+  EXPECT_EQ(last_index(), before);
+  for (const auto& file : fs::directory_iterator(wal)) spoil(file.path(), 24);
+  EXPECT_FALSE(ReadEtcdLog(wal).has_value());
 }
 
 TEST_F(EtcdTest, SwapsOnlyIfTheGuardHolds) {

@@ -171,10 +171,7 @@ class Launch {
         signals_(runtime_) {}
 
   Task<Result<>> StartEtcd() {
-    // A member that lost its folder needs the others to let it back in, so they go first.
-    NEAP_CO_TRY(co_await StartAll(
-        [](const Node& node) { return node.role == kEtcd && HasEtcdData(node.dir); }));
-    co_return co_await StartAll([](const Node& node) { return node.role == kEtcd; });
+    return StartAll([](const Node& node) { return node.role == kEtcd; });
   }
 
   Task<Result<>> Run(bool change_settings) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/output.h"
 #include "cli/serve/layout.h"
 #include "os/address.h"
 #include "os/credentials.h"
@@ -45,6 +46,11 @@ Result<ClusterFile> ReadExisting(const LocalClusterOptions& options) {
     return Fail(ErrorKind::kInvalid,
                 "the cluster in {} has its ports from {}; --port can't move it",
                 options.dir.native(), first.port);
+  }
+  if (const std::size_t members = CountNodes(cluster, kEtcd);
+      options.etcd_members.value_or(members) != members) {
+    return Fail(ErrorKind::kInvalid, "the cluster has {}, and that number is fixed",
+                Count(members, "etcd member"));
   }
   if (options.tls && cluster.access.tls != true) {
     return Fail(ErrorKind::kInvalid, "--tls is only for a new cluster, and {} has one without it",

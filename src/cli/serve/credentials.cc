@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <functional>
 
+#include "admin/catalog_loss.h"
 #include "admin/survey.h"
 #include "catalog/directory.h"
 #include "cli/commands.h"
@@ -48,41 +50,48 @@ Task<std::vector<std::string>> FindDeaf(admin::Cluster& cluster) {
 }
 
 // A node that has the last step's files talks to one that has the next's, and no other does.
-Result<> CheckAllAccept(const fs::path& authority, const ClusterFile& file) {
+Task<Result<>> CheckAllAccept(admin::Cluster& cluster) {
+  const std::vector<std::string> deaf = co_await FindDeaf(cluster);
+  if (deaf.empty()) co_return {};
+  co_return Fail(ErrorKind::kUnavailable,
+                 "the next step would cut off {}. Each must be running this version, with the "
+                 "files of the last step, and etcd must have restarted since it got them",
+                 fmt::join(deaf, ", "));
+}
+
+// The machines that nodes serve at by the catalog's account, and that the site does not list.
+Task<Result<std::set<std::string>>> FindOtherMachines(admin::Cluster& cluster,
+                                                      const ClusterFile& file) {
+  NEAP_CO_TRY(co_await cluster.Connect());
+  NEAP_CO_TRY(co_await admin::CheckNotLost(cluster));
+  std::set<std::string> machines;
+  for (const auto& [name, node] : cluster.directory().nodes()) {
+    const auto address = os::SplitAddress(node.client.empty() ? node.peer : node.client);
+    if (address && CheckMachine(address->host)) machines.insert(address->host);
+  }
+  for (const ClusterFile::Node& node : file.nodes) machines.erase(MachineOf(node));
+  co_return machines;
+}
+
+// Asks the cluster with credentials that `authority` has just issued. The operator's own may have
+// ended, or be half written by a run that was killed.
+template <class T>
+Result<T> AskUnder(const fs::path& authority, const ClusterFile& file,
+                   const std::function<Task<Result<T>>(admin::Cluster&)>& ask) {
   NEAP_LET(const auto trial, os::TemporaryFolder::Create("neap-credentials"));
   os::Access access = file.access;
   access.credentials = trial.path();
   NEAP_TRY(os::IssueCredentials(authority, access.credentials, {}));
   NEAP_LET(const auto environment, os::Environment::Open(access));
   admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
-                         {.seeds = Seeds(file)});
-  const std::vector<std::string> deaf = environment->runtime().Run(FindDeaf(cluster));
-  if (deaf.empty()) return {};
-  return Fail(ErrorKind::kUnavailable,
-              "the next step would cut off {}. Each must be running this version, with the files "
-              "of the last step, and etcd must have restarted since it got them",
-              fmt::join(deaf, ", "));
+                         {.seeds = Seeds(file), .patience = kCatalogLimit});
+  return environment->runtime().Run(ask(cluster));
 }
 
-// The machines that nodes serve at by the catalog's account, and that the site does not list.
-Result<std::set<std::string>> FindOtherMachines(const Site& site) {
-  NEAP_LET(const ClusterFile cluster, ReadClusterFile(site.cluster_file()));
-  NEAP_LET(const auto environment, os::Environment::Open(cluster.access));
-  os::Runtime& runtime = environment->runtime();
-  NEAP_TRY(runtime.Run(environment->consensus().Get("/")));  // A Directory would not say why.
-  catalog::Directory directory(runtime, environment->consensus());
-  const auto read = [&]() -> Task<Result<>> {
-    co_await directory.WaitReady();
-    co_return {};
-  };
-  NEAP_TRY(runtime.Run(io::WithTimeout(runtime, kCatalogLimit, read())));
-  std::set<std::string> machines;
-  for (const auto& [name, node] : directory.nodes()) {
-    const auto address = os::SplitAddress(node.client.empty() ? node.peer : node.client);
-    if (address && CheckMachine(address->host)) machines.insert(address->host);
-  }
-  for (const ClusterFile::Node& node : cluster.nodes) machines.erase(MachineOf(node));
-  return machines;
+Result<std::set<std::string>> FindOtherMachines(const fs::path& authority,
+                                                const ClusterFile& file) {
+  return AskUnder<std::set<std::string>>(
+      authority, file, [&](admin::Cluster& cluster) { return FindOtherMachines(cluster, file); });
 }
 
 std::string CopyAdvice(const Site& site) {
@@ -96,18 +105,22 @@ Result<> Renew(const CredentialsOptions& options) {
   const Site site(options.dir);
   NEAP_LET(const ClusterFile cluster, site.Read());
   // It must work without the catalog, whose own certificates may have ended.
-  const Result<std::set<std::string>> others = FindOtherMachines(site);
+  const Result<std::set<std::string>> others = FindOtherMachines(site.authority(), cluster);
   NEAP_TRY(site.Reissue(cluster, others.value_or(std::set<std::string>()), site.authority(),
                         options.lifetime));
   std::string advice = CopyAdvice(site);
   if (!others) {
     advice += fmt::format(
-        "The catalog could not be read ({}). If a node has been moved to another machine, run this "
-        "again once it can.\n",
+        "A machine that a node has moved to may have been left out, since only the catalog lists "
+        "those: {}. Run this again once the catalog serves.\n",
         others.error().message);
   }
-  PrintResult(options.json, {{"valid_for_s", ToSeconds(options.lifetime)}, {"advice", advice}},
-              fmt::format("Every machine has a new certificate, for {}.\n{}",
+  PrintResult(options.json,
+              {{"valid_for_s", ToSeconds(options.lifetime)},
+               {"complete", others.has_value()},
+               {"advice", advice}},
+              fmt::format("{} has a new certificate, for {}.\n{}",
+                          others ? "Every machine" : "Each machine in cluster.json",
                           FormatDuration(options.lifetime), advice));
   return {};
 }
@@ -127,8 +140,8 @@ Result<> Rotate(const CredentialsOptions& options) {
   NEAP_LET(const ClusterFile cluster, site.Read());
   NEAP_LET(const os::Rotation step, os::RotationOf(site.authority()));
   NEAP_TRY(os::PrepareNextStep(site.authority(), next));
-  NEAP_TRY(CheckAllAccept(next, cluster));
-  NEAP_LET(const std::set<std::string> others, FindOtherMachines(site));
+  NEAP_TRY(AskUnder<void>(next, cluster, CheckAllAccept));
+  NEAP_LET(const std::set<std::string> others, FindOtherMachines(next, cluster));
   NEAP_TRY(site.Reissue(cluster, others, next, options.lifetime));
   NEAP_TRY(os::TakeNextStep(site.authority(), next));
   const auto done = static_cast<std::size_t>(step);

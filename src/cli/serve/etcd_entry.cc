@@ -5,9 +5,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "cli/serve/etcd_founding.h"
+#include "cli/serve/etcd_return.h"
 #include "cli/serve/service.h"
 #include "os/environment.h"
 #include "os/etcd.h"
@@ -22,56 +22,7 @@ namespace fs = std::filesystem;
 constexpr Duration kSettlingTime = 1s;
 // A member that has not served this long after it stopped waiting has died.
 constexpr Duration kStartLimit = 20s;
-constexpr Duration kQuietWait = 5s;
-constexpr Duration kReminderPause = 30s;
-// How long a member with data waits for a quorum, if another member does not list it. That one may
-// only be behind, and the quorum may need this one.
-constexpr Duration kVerdictLimit = 5s;
 constexpr std::string_view kAsideFolder = "removed-member";
-
-// What each other member that runs etcd believes, in the order of their addresses.
-Task<std::vector<os::EtcdRoster>> AskRosters(os::Environment& environment,
-                                             const NodeConfig& config) {
-  std::set<Address> others;
-  for (const auto& [member, peer] : PeersOf(config)) {
-    if (member != config.name) others.insert(peer);
-  }
-  std::vector<Task<Result<os::EtcdRoster>>> calls;
-  calls.reserve(others.size());
-  for (const Address& peer : others) {
-    calls.push_back(
-        os::AskRoster(environment.runtime(), environment.network(), peer, kMemberAskLimit));
-  }
-  std::vector<os::EtcdRoster> rosters;
-  for (Result<os::EtcdRoster>& roster : co_await WhenAll(std::move(calls))) {
-    if (roster) rosters.push_back(std::move(*roster));
-  }
-  co_return rosters;
-}
-
-// Whether a quorum says that the member whose data this is has been removed.
-Task<Result<bool>> WasRemoved(os::Environment& environment, const NodeConfig& config) {
-  const std::optional<os::EtcdIdentity> own = os::ReadIdentity(config.dir / "member" / "wal");
-  if (!own) co_return false;
-  const std::vector<os::EtcdRoster> believed = co_await AskRosters(environment, config);
-  const auto objects = [&](const os::EtcdRoster& roster) {
-    return !roster.members.empty() && !roster.Lists(*own);
-  };
-  if (std::ranges::none_of(believed, objects)) co_return false;
-  io::Runtime& runtime = environment.runtime();
-  for (const Uptime end = runtime.Now() + kVerdictLimit; runtime.Now() < end;
-       co_await io::Sleep(runtime, kMemberAskPause)) {
-    const Result<os::EtcdRoster> roster = co_await environment.etcd().ReadRoster();
-    if (!roster) continue;
-    if (roster->cluster == own->cluster) co_return objects(*roster);
-    // It may have the only true catalog, if the others began afresh for want of their disks.
-    co_return Fail(ErrorKind::kInvalid,
-                   "{} holds the data of another etcd than the other members run. If theirs is "
-                   "the right one, empty that folder",
-                   config.dir.native());
-  }
-  co_return false;
-}
 
 // It is kept, since a quorum that has gone back in time does not list a later member either.
 Result<> SetDataAside(const fs::path& dir) {
@@ -85,11 +36,13 @@ Result<> SetDataAside(const fs::path& dir) {
 
 class Waiting {
  public:
-  Waiting(os::Environment& environment, const NodeConfig& config)
+  Waiting(os::Environment& environment, const NodeConfig& config, std::map<NodeName, Address> peers)
       : environment_(environment),
         runtime_(environment.runtime()),
         config_(config),
-        founding_(environment, config) {}
+        peers_(std::move(peers)),
+        roll_call_(environment, peers_, peers_.at(config.name)),
+        founding_(environment, config, peers_) {}
 
   Task<Result<Entry>> Run() {
     NEAP_CO_TRY(founding_.Listen());
@@ -99,6 +52,8 @@ class Waiting {
   }
 
  private:
+  using Answers = std::map<Address, MemberAnswer>;
+
   Task<Result<Entry>> Join() {
     for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
       Result<Entry> entry = co_await TryToJoin();
@@ -107,31 +62,81 @@ class Waiting {
     }
   }
 
-  // etcd may refuse to change its members until they have been connected for five seconds.
   Task<Result<Entry>> TryToJoin() {
-    // etcd won't start with a stale list, and another member may be joining at the same moment.
-    NEAP_CO_TRY(co_await environment_.etcd().AdmitMember(config_.peer));
-    co_await io::Sleep(runtime_, kSettlingTime);
-    const std::vector<os::EtcdRoster> believed = co_await AskRosters(environment_, config_);
-    NEAP_CO_LET(const os::EtcdRoster roster, co_await environment_.etcd().ReadRoster());
+    Answers answers = co_await roll_call_.Ask();
+    if (!FindPairing(answers)) {
+      NEAP_CO_TRY(co_await GetAdmitted(answers));
+      // etcd won't start with a stale list, and another member may be joining at the same moment.
+      co_await io::Sleep(runtime_, kSettlingTime);
+      answers = co_await roll_call_.Ask();
+    }
+    std::optional<os::EtcdRoster> current = FindPairing(answers);
+    if (!current) {
+      NEAP_CO_LET(current, co_await environment_.etcd().ReadRoster());
+    }
+    const os::EtcdRoster& roster = *current;
     const os::EtcdRoster::Member* const own = roster.Find(config_.peer);
     // It takes its id from the first member that answers, which may know only the old one.
+    const auto first = std::ranges::find_if(answers, Runs);
     if (own == nullptr || own->started() ||
-        (!believed.empty() && !believed.front().Lists({roster.cluster, own->id}))) {
+        (first != answers.end() && !first->second.roster->Lists({roster.cluster, own->id}))) {
       co_return Fail(ErrorKind::kUnavailable, "a member has yet to hear that it was let in");
     }
-    const std::map<NodeName, Address> peers = PeersOf(config_);
     Entry entry;
     for (const os::EtcdRoster::Member& listed : roster.members) {
       const Address& peer = listed.peer;
-      const auto known = std::ranges::find(peers, peer, [](auto& one) { return one.second; });
-      const NodeName member = known == peers.end() ? peer : known->first;
+      const NodeName member = NameAt(peer);
       if (!listed.started() && peer != config_.peer && co_await GoesFirst(peer)) {
         co_return Fail(ErrorKind::kUnavailable, "{} is joining first", member);
       }
       entry.members.push_back(fmt::format("{}={}", member, peer));
     }
     co_return entry;
+  }
+
+  // etcd may refuse to change its members until they have been connected for five seconds.
+  Task<Result<>> GetAdmitted(const Answers& answers) {
+    NEAP_CO_LET(const os::EtcdRoster roster, co_await environment_.etcd().ReadRoster());
+    for (const os::EtcdRoster::Member& listed : roster.members) {
+      if (listed.name != config_.name || listed.peer == config_.peer) continue;
+      co_return Fail(ErrorKind::kUnavailable,
+                     "etcd has another {}, at {}. If that is the one to go, run `neap etcd "
+                     "replace` again, without --majority-lost",
+                     listed.name, listed.peer);
+    }
+    // Where half of the members are yet to be added, doing so together could end the quorum.
+    if (2 * roster.members.size() <= peers_.size() && roster.Find(config_.peer) == nullptr) {
+      for (const auto& [peer, answer] : answers) {
+        if (roster.Find(peer) != nullptr) continue;
+        if (answer.empty() && peer < config_.peer)
+          co_return Fail(ErrorKind::kUnavailable, "{} is joining first", NameAt(peer));
+        if (!answer.empty() && roster.members.size() == 1)
+          co_return Fail(ErrorKind::kUnavailable, "{} has yet to start empty", NameAt(peer));
+      }
+    }
+    // It may be given an id under which it has run, for too short a time to be listed as started.
+    NEAP_CO_TRY(co_await environment_.etcd().CommitNothing());
+    co_return co_await environment_.etcd().AdmitMember(config_.peer);
+  }
+
+  // The roster of a lone member that has added this one, and so has no quorum until it starts. That
+  // member has every entry, since all the others are empty.
+  [[nodiscard]] std::optional<os::EtcdRoster> FindPairing(const Answers& answers) const {
+    const auto lone = std::ranges::find_if(answers, Runs);
+    const auto empty = std::ranges::count_if(answers, [](auto& one) { return one.second.empty(); });
+    if (lone == answers.end() || empty + 1 != std::ssize(answers)) return std::nullopt;
+    const os::EtcdRoster& roster = *lone->second.roster;
+    const os::EtcdRoster::Member* const own = roster.Find(config_.peer);
+    // Two members that begin together are listed by name from the start.
+    if (roster.members.size() != 2 || own == nullptr || !own->name.empty()) return std::nullopt;
+    return roster;
+  }
+
+  static bool Runs(const Answers::value_type& member) { return member.second.roster.has_value(); }
+
+  [[nodiscard]] NodeName NameAt(const Address& peer) const {
+    const auto known = std::ranges::find(peers_, peer, [](auto& one) { return one.second; });
+    return known == peers_.end() ? peer : known->first;
   }
 
   // A new member opens its peer port, and asks every other for its version before it answers
@@ -164,6 +169,8 @@ class Waiting {
   os::Environment& environment_;
   io::Runtime& runtime_;
   const NodeConfig& config_;
+  const std::map<NodeName, Address> peers_;
+  RollCall roll_call_;
   Founding founding_;
   std::map<Address, Uptime> silent_since_;
   std::string obstacle_;
@@ -172,20 +179,21 @@ class Waiting {
 }  // namespace
 
 Result<Entry> AwaitEntry(const NodeConfig& config) {
+  NEAP_LET(auto peers, PeersOf(config));
+  const bool has_data = HasEtcdData(config.dir);
+  if (has_data) Founding::Forget(config);
+  if (has_data && peers.size() == 1) return Entry{config.members};
   os::Access access = config.access;
   access.tls = true;  // As etcd's own links are.
   NEAP_LET(const auto environment, os::Environment::Open(access));
-  if (HasEtcdData(config.dir)) {
-    Founding::Forget(config);
-    NEAP_LET(const bool removed, environment->runtime().Run(WasRemoved(*environment, config)));
-    if (!removed) return Entry{config.members};
-    spdlog::warn(
-        "etcd does not list the member whose data is in {}, so {} joins as a new one. The old data "
-        "is kept there, in {}",
-        config.dir.native(), config.name, kAsideFolder);
+  if (has_data) {
+    NEAP_LET(const Verdict verdict, AwaitReturn(*environment, config));
+    if (!verdict.flaw) return Entry{config.members};
+    spdlog::warn("{} can't start on {}: {}. It joins as a new one, and keeps the old data in {}",
+                 config.name, config.dir.native(), *verdict.flaw, kAsideFolder);
     NEAP_TRY(SetDataAside(config.dir));
   }
-  Waiting waiting(*environment, config);
+  Waiting waiting(*environment, config, std::move(peers));
   return environment->runtime().Run(waiting.Run());
 }
 

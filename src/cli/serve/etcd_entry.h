@@ -3,7 +3,8 @@
 // One that has no data may have lost its folder, and with it votes and entries that the others
 // count on. Under its old id it would help a member that is behind to lead. So it waits, until
 // either the others have a quorum and take it in as a new member, or every one of them says that it
-// has no data either. The data of a member that a quorum has removed counts as none.
+// has no data either. One that has data waits too, as etcd_return.h says. Data in which a quorum
+// finds a flaw counts as none.
 #pragma once
 
 #include <optional>

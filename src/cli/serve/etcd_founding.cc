@@ -15,14 +15,6 @@ namespace fs = std::filesystem;
 // It answers for so long after it has agreed, so that as a rule all begin together.
 constexpr Duration kLastWords = 2 * kMemberAskPause;
 
-// Earlier releases don't answer it. They begin as soon as they have all shares, and are followed.
-struct GetToken {
-  static constexpr rpc::Type kType = 120;
-  struct Reply {
-    std::string token;
-  };
-};
-
 // In etcd's own folder, so that it goes when that is emptied.
 fs::path SharesPath(const NodeConfig& config) { return config.dir / "member" / "neap-shares"; }
 
@@ -36,20 +28,12 @@ struct Founding::Empty {
   std::string share;
 };
 
-std::map<NodeName, Address> PeersOf(const NodeConfig& config) {
-  std::map<NodeName, Address> peers;
-  for (const std::string& member : config.members) {
-    const std::size_t equals = member.find('=');
-    peers[member.substr(0, equals)] = member.substr(equals + 1);
-  }
-  return peers;
-}
-
-Founding::Founding(os::Environment& environment, const NodeConfig& config)
+Founding::Founding(os::Environment& environment, const NodeConfig& config,
+                   std::map<NodeName, Address> peers)
     : environment_(environment),
       runtime_(environment.runtime()),
       config_(config),
-      peers_(PeersOf(config)),
+      peers_(std::move(peers)),
       dialer_(runtime_, environment.network()),
       server_(runtime_, handlers_) {
   handlers_.On<Empty>([this](rpc::Channel&, Empty other) -> Task<Result<Empty>> {
@@ -62,9 +46,6 @@ Founding::Founding(os::Environment& environment, const NodeConfig& config)
 }
 
 Result<> Founding::Listen() {
-  if (!peers_.contains(config_.name)) {
-    return Fail(ErrorKind::kInvalid, "`members` does not list {}", config_.name);
-  }
   // Without the file it is as a member that was emptied.
   const Bytes file(os::ReadFile(SharesPath(config_)).value_or(""));
   for (const Empty& heard : Decode<std::vector<Empty>>(file).value_or(std::vector<Empty>())) {
@@ -107,6 +88,7 @@ Task<bool> Founding::Waits(Address peer) {
   co_return other.has_value();
 }
 
+// Version 0.4 does not tell its token. It begins as soon as it has all shares, and is followed.
 Task<Founding::Answer> Founding::AskAbout(Address peer, std::string token) {
   if (const auto told = co_await dialer_.Call(peer, GetToken{}, kMemberAskLimit))
     co_return told->token == token ? Answer::kHasIt : Answer::kNone;

@@ -8,6 +8,7 @@
 #include <map>
 #include <string>
 
+#include "cli/serve/etcd_roll_call.h"
 #include "cli/serve/node_config.h"
 #include "os/environment.h"
 #include "rpc/dialer.h"
@@ -15,16 +16,10 @@
 
 namespace neap::cli {
 
-// For one member's question to another, and between its rounds of them.
-inline constexpr Duration kMemberAskLimit = 1500ms;
-inline constexpr Duration kMemberAskPause = 100ms;
-
-// The peer addresses in a member's config.
-[[nodiscard]] std::map<NodeName, Address> PeersOf(const NodeConfig& config);
-
 class Founding {
  public:
-  Founding(os::Environment& environment, const NodeConfig& config);
+  Founding(os::Environment& environment, const NodeConfig& config,
+           std::map<NodeName, Address> peers);
 
   // From then on it answers the others, at its peer address.
   Result<> Listen();

@@ -35,8 +35,8 @@ Task<Result<>> Dismiss(io::Runtime& runtime, std::function<Task<Result<>>()> rem
     if (removed) co_return {};
     if (runtime.Now() >= end) {
       co_return Fail(removed.error().kind,
-                     "etcd did not let the member go: {}. If most of its members are gone for "
-                     "good, add --majority-lost",
+                     "etcd did not let the member go: {}. If it can't have a quorum without "
+                     "members that are gone for good, add --majority-lost",
                      removed.error().message);
     }
   }
@@ -50,10 +50,14 @@ Task<Result<>> CheckLost(os::Environment& environment) {
 
 std::string Advice(const ReplaceOptions& options, const Site& site) {
   if (options.majority_lost) {
-    return "Once each member that is gone has a machine:\n"
+    return "Once each member that is gone has a machine, copy each machine's folder to /etc/neap "
+           "there.\n"
+           "If most members still have their data:\n"
+           "1. Start the moved members, and restart the others. Those then make a quorum.\n"
+           "2. Run this again without --majority-lost, and restart the other nodes.\n"
+           "If not:\n"
            "1. Stop the members that are left, and empty their data folders.\n"
-           "2. Copy each machine's folder to /etc/neap there, and start every member.\n"
-           "3. Restart the other nodes, and run `neap catalog rebuild`.\n";
+           "2. Start every member, restart the other nodes, and run `neap catalog rebuild`.\n";
   }
   return fmt::format(
       "1. Copy {} to /etc/neap there, and start {} with an empty data folder. It joins by itself.\n"
@@ -119,11 +123,12 @@ void AddEtcdCommands(CLI::App& neap) {
   AddPath(command, "--dir", options.dir, "The folder that `neap init` made")->required();
   AddCount(command, "--port", options.port, 1, UINT16_MAX,
            "The first port on that machine (default: 7400)");
-  // Lets members be replaced when etcd has no quorum; there is no figure. It is off since etcd then
-  // begins empty, and the catalog must be rebuilt. Turn it on when most members can never return.
+  // Lets members be replaced when etcd has no quorum; there is no figure. It is off since it
+  // changes only the files, and etcd may then have to begin empty. Turn it on when etcd needs
+  // members that can never return.
   // See journal/bugs/5.12-majority-of-etcd-lost.md.
   command.add_flag("--majority-lost", options.majority_lost,
-                   "Most members are gone for good, so etcd will begin afresh");
+                   "etcd has no quorum, and waits for members that are gone for good");
   AddJsonFlag(command, options.json);
 }
 

@@ -1,4 +1,5 @@
 // cli/serve/init.cc: `neap init`, which makes the credentials and config files for real machines.
+#include <algorithm>
 #include <map>
 
 #include "cli/commands.h"
@@ -15,6 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kUsualData = "/var/lib/neap";
+constexpr std::size_t kAdvisedMembers = 5;
 
 struct InitOptions {
   std::string dir;
@@ -57,6 +59,20 @@ Result<> AddMachines(ClusterFile& cluster, const InitOptions& options) {
   NEAP_TRY(AddMachines(cluster, kHost, options.hosts, options.port));
   NEAP_TRY(AddMachines(cluster, kWorker, options.workers, options.port));
   return AddMachines(cluster, kEtcd, options.etcd, options.port);
+}
+
+// Its folder could go back by itself, and there would be nobody to catch up from.
+Result<> CheckNoLoneMember(const ClusterFile& cluster) {
+  const auto member = std::ranges::find(cluster.nodes, kEtcd, &ClusterFile::Node::role);
+  const auto is_elsewhere = [&](const ClusterFile::Node& node) {
+    return MachineOf(node) != MachineOf(*member);
+  };
+  if (CountNodes(cluster, kEtcd) != 1 || std::ranges::none_of(cluster.nodes, is_elsewhere))
+    return {};
+  return Fail(ErrorKind::kInvalid,
+              "one member of etcd is only for a cluster on one machine. Give --etcd five machines, "
+              "or else three, beginning with {}",
+              MachineOf(*member));
 }
 
 Result<> InitOptions::Check() const {
@@ -106,6 +122,7 @@ Result<Common> FindCommon(const InitOptions& options, const ClusterFile& cluster
 
 Result<> Init(const InitOptions& options) {
   NEAP_LET(const ClusterFile cluster, Plan(options));
+  NEAP_TRY(CheckNoLoneMember(cluster));
   NEAP_LET(const Common common, FindCommon(options, cluster));
   const Site site(options.dir);
   // The cluster file is written after the authority. A new one would be another cluster's.
@@ -120,6 +137,9 @@ Result<> Init(const InitOptions& options) {
         site.authority().native());
   }
 
+  NEAP_LET(const ClusterFile before, fs::exists(site.cluster_file()) ? site.Read() : cluster);
+  const std::size_t members = CountNodes(cluster, kEtcd);
+  const bool adds_members = members > CountNodes(before, kEtcd);
   std::map<std::string, std::string> nodes_on;
   std::size_t hosts = 0;
   for (const ClusterFile::Node& node : cluster.nodes) {
@@ -135,7 +155,11 @@ Result<> Init(const InitOptions& options) {
       config.memory_bytes = options.memory_bytes;
       config.cache_bytes = options.cache_bytes;
     }
-    if (!fs::exists(file)) NEAP_TRY(WriteNodeConfig(file, config));
+    if (!fs::exists(file)) {
+      NEAP_TRY(WriteNodeConfig(file, config));
+    } else if (adds_members) {
+      NEAP_TRY(RenewEtcdSettings(file, config));
+    }
   }
   NEAP_TRY(site.Write(cluster));
 
@@ -149,6 +173,20 @@ Result<> Init(const InitOptions& options) {
       "  export NEAP_CLUSTER={0}/cluster.json\n"
       "Keep {0}/authority private. It is needed to add machines, and to renew certificates.\n",
       fs::canonical(site.dir()).native());
+  if (adds_members) {
+    fmt::print(
+        "\netcd has new members. Copy every machine's folder, the old ones too, and start all new\n"
+        "nodes. Once `neap status` counts {} members up, restart the old nodes one at a time, "
+        "etcd's "
+        "first.\n",
+        members);
+  } else if (members < kAdvisedMembers && nodes_on.size() > 1) {
+    fmt::print(
+        "\nFive members of etcd are better than {0}. After a power loss five serve once four are "
+        "back,\nbut {0} may need all of theirs. To add members, run this again with more in "
+        "--etcd.\n",
+        members);
+  }
   return {};
 }
 
@@ -162,7 +200,7 @@ void AddInitCommand(CLI::App& neap) {
   const auto add_list = [&](const char* flag, std::vector<std::string>& list, const char* help) {
     AddList(command, flag, list, help)->type_name("MACHINE")->required();
   };
-  add_list("--etcd", options.etcd, "The machine of each etcd member: three or five of them");
+  add_list("--etcd", options.etcd, "The machine of each etcd member: five, or else three");
   add_list("--hosts", options.hosts, "The machine of each host, as MACHINE or MACHINE@ZONE");
   add_list("--workers", options.workers, "The machine of each worker");
   AddCount(command, "--port", options.port, 1, UINT16_MAX,

@@ -72,10 +72,9 @@ std::size_t CountNodes(const ClusterFile& cluster, std::string_view role) {
 Result<> AddNodes(ClusterFile& cluster, const std::string& role,
                   const std::vector<std::string>& machines, int first_port) {
   const std::size_t existing = CountNodes(cluster, role);
-  if (machines.size() < existing || (role == kEtcd && existing > 0 && machines.size() > existing)) {
-    return Fail(ErrorKind::kInvalid, "the cluster has {}, and that number {}",
-                Count(existing, role == kEtcd ? "etcd member" : role),
-                role == kEtcd ? "is fixed" : "can only be raised here");
+  if (machines.size() < existing) {
+    return Fail(ErrorKind::kInvalid, "the cluster has {}, and that number can only be raised here",
+                Count(existing, role == kEtcd ? "etcd member" : role));
   }
   std::size_t index = 0;
   for (const ClusterFile::Node& node : cluster.nodes) {
