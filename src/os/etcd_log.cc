@@ -125,6 +125,7 @@ class Reader {
     if (kind == kSnapshot) snapshots_.emplace_back(field[2], field[1]);
     if (kind == kState) {
       log_.term = field[1];
+      log_.vote = field[2];
       committed_ = field[3];
     }
   }

@@ -14,6 +14,7 @@ struct EtcdLog {
   std::uint64_t last_term = 0;
   std::uint64_t last_index = 0;
   std::uint64_t term = 0;  // The latest that the member has seen.
+  std::uint64_t vote = 0;  // The id that it voted for in that term, if any.
 };
 
 // From the folder `member/wal`, up to the first torn record, as etcd reads it. Nothing if not even

@@ -18,13 +18,14 @@ namespace {
 using State = Standing::State;
 using Rule = std::function<Turn(const std::vector<Standing>&, std::size_t)>;
 
+constexpr std::uint64_t kId = 1;
 constexpr Standing kSilent{State::kSilent};
 constexpr Standing kRuns{State::kRuns};
 constexpr Standing kEmpty{State::kEmpty};
 constexpr Standing kForeign{State::kForeign};
 
 Standing Waits(std::uint64_t index, std::uint64_t term = 2) {
-  return {State::kWaits, term, index, term};
+  return {State::kWaits, term, index, term, 0, kId};
 }
 
 Turn TheRule(const std::vector<Standing>& members, std::size_t own) {
@@ -45,8 +46,19 @@ TEST(EtcdStartRule, ThreeHearEachOtherAndTheTwoLongestStart) {
 TEST(EtcdStartRule, FiveCanDoWithoutOne) {
   EXPECT_EQ(TurnOfFirst({Waits(9), Waits(9), Waits(9), kRuns, kSilent}), Turn::kStartWithoutSome);
   EXPECT_EQ(TurnOfFirst({Waits(9), Waits(9), Waits(9), kSilent, kSilent}), Turn::kHearMore);
-  const Standing has_seen_an_election{State::kWaits, 2, 8, 3};
-  EXPECT_EQ(TurnOfFirst({Waits(9), kRuns, kRuns, has_seen_an_election, kSilent}), Turn::kHearMore);
+}
+
+TEST(EtcdStartRule, AVoteThatLeftNoEntryMustBeAmongThoseThatStart) {
+  const auto voter = [](std::uint64_t index, std::uint64_t choice) {
+    return Standing{State::kWaits, 2, index, 3, choice, kId + 1};
+  };
+  EXPECT_EQ(TurnOfFirst({Waits(9), kRuns, kRuns, voter(8, kId + 2), kSilent}), Turn::kHearMore);
+  EXPECT_EQ(TurnOfFirst({Waits(9), kRuns, kRuns, voter(8, 0), kSilent}), Turn::kStartWithoutSome);
+  // As when a leader that is stopping has passed its place on.
+  EXPECT_EQ(TheRule({Waits(9), Waits(9), Waits(9), voter(9, kId + 1), kSilent}, 3),
+            Turn::kStartWithoutSome);
+  // It would vote again for the one that it chose, which has forgotten that.
+  EXPECT_EQ(TurnOfFirst({voter(9, kId), Waits(9), kRuns, kRuns, kSilent}), Turn::kHearMore);
 }
 
 TEST(EtcdStartRule, MembersWithoutThisEtcdsDataCountOnlyOnceAllAreHeard) {
@@ -170,7 +182,12 @@ class Model {
     if (says_that_it_starts && who != asker && (member.proposed_after || member.has_turn))
       return kRuns;
     const auto [last_term, last_index] = member.folder.End();
-    return {State::kWaits, last_term, last_index, member.folder.term};
+    return {State::kWaits,
+            last_term,
+            last_index,
+            member.folder.term,
+            member.folder.vote ? *member.folder.vote + 1 : 0,
+            who + 1};
   }
 
   [[nodiscard]] bool CommittedAfter(std::uint64_t serial) const {

@@ -145,6 +145,7 @@ TEST_F(EtcdTest, CommittingNothingAddsAnEntryThatTheLogAndTheLeaderBothShow) {
   const EtcdLog log = ReadEtcdLog(folder() / members[0].peer / "member/wal").value_or(EtcdLog{});
   EXPECT_TRUE(roster.Lists(log.identity));
   EXPECT_EQ(log.term, after.term);
+  EXPECT_EQ(log.vote, log.identity.member);
   EXPECT_EQ(log.last_term, after.term);
   EXPECT_GE(log.last_index, after.index);
   EXPECT_LE(log.last_index, acknowledged().index);

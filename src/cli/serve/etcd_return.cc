@@ -110,7 +110,8 @@ class Returning {
   [[nodiscard]] Standing StandingOf(const std::optional<os::EtcdLog>& log) const {
     if (!log) return {State::kEmpty};
     if (IsForeign(log->identity.cluster)) return {State::kForeign};
-    return {State::kWaits, log->last_term, log->last_index, log->term};
+    return {State::kWaits, log->last_term, log->last_index,
+            log->term,     log->vote,      log->identity.member};
   }
 
   // One that has run since before this member stopped may still lead, and count on what this one

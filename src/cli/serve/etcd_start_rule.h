@@ -32,6 +32,8 @@ struct Standing {
   std::uint64_t last_term = 0;  // Of its last entry.
   std::uint64_t last_index = 0;
   std::uint64_t term = 0;  // The latest that it has seen.
+  std::uint64_t vote = 0;  // The id that it voted for in that term, if any.
+  std::uint64_t id = 0;
 };
 
 enum class Turn : std::uint8_t {
