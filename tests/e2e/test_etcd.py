@@ -233,6 +233,28 @@ def test_four_of_five_start_though_one_is_old_and_two_are_behind(cluster, serve)
     cluster.run("db", "set", "acme", "--interval", "1h")
 
 
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_four_of_five_start_though_the_longest_log_is_of_one_that_keeps_exiting(
+        cluster, serve, tmp_path):
+    (tmp_path / "etcd").write_text(STILLBORN % shutil.which("etcd"))
+    (tmp_path / "etcd").chmod(0o700)
+    cluster.kill("etcd-3", "etcd-4")
+    wait_until(lambda: catalog_state(cluster) == "ok")
+    cluster.create("acme")
+    cluster.kill("etcd")
+    for member in cluster.names("etcd")[1:]:
+        serve(member)
+    failing = []
+
+    def others_serve():
+        if not failing or failing[-1].poll() is not None:  # As systemd would.
+            failing.append(serve("etcd-0", env=os.environ | {"PATH": str(tmp_path)}))
+        return members_up(cluster) == 4
+
+    wait_until(others_serve, 120)
+    cluster.run("db", "set", "acme", "--interval", "1h")
+
+
 def ask_member(cluster, member, path, body=b"{}"):
     keys = cluster.dir / "credentials"
     context = ssl.create_default_context(cafile=keys / "ca.pem")
@@ -477,6 +499,22 @@ def test_two_members_stop_waiting_once_the_third_has_another_machine(site, port)
     neap(*replace)
     wait_until(lambda: members_up(site.cluster) == 3)
     site.cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+def test_the_machine_that_a_member_has_left_no_longer_answers_for_it(site, port):
+    """Bug 26.93."""
+    init(site.folder, port)
+    site.start()
+    wait_until(lambda: all_ready(site.cluster) and members_up(site.cluster) == 3)
+    config = site.folder / "machines" / MACHINES[1] / "etcd-1.toml"
+    old = shutil.copy(config, config.with_suffix(".old"))
+    site.stop("etcd-1")
+    neap("etcd", "replace", "etcd-1", "--to", "127.0.0.4", "--dir", site.folder, "--port", port)
+    site.start()
+    wait_until(lambda: members_up(site.cluster) == 3)
+    assert "was given another machine" in refusal("serve", "etcd", "--config", old)
+    site.stop(*MEMBERS)
+    assert "was given another machine" in refusal("serve", "etcd", "--config", old)
 
 
 @pytest.mark.parametrize("before, after", [(1, 3), (1, 5), (3, 5)])

@@ -23,6 +23,19 @@ constexpr Duration kSettlingTime = 1s;
 // A member that has not served this long after it stopped waiting has died.
 constexpr Duration kStartLimit = 20s;
 constexpr std::string_view kAsideFolder = "removed-member";
+// In the folder of a member whose place another machine has taken. Members that still have its
+// address would otherwise count it as heard, in place of that one.
+constexpr std::string_view kReplacedFile = "replaced";
+
+Result<> CheckNotReplaced(const NodeConfig& config) {
+  const Result<std::string> successor = os::ReadFile(config.dir / kReplacedFile);
+  if (!successor) return {};
+  return Fail(
+      ErrorKind::kInvalid,
+      "{} was given another machine, at {}, so it must not run here. If it is to come back, "
+      "run `neap etcd replace`, and empty {}",
+      config.name, *successor, config.dir.native());
+}
 
 // It is kept, since a quorum that has gone back in time does not list a later member either.
 Result<> SetDataAside(const fs::path& dir) {
@@ -58,6 +71,7 @@ class Waiting {
     for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
       Result<Entry> entry = co_await TryToJoin();
       if (entry) co_return entry;
+      NEAP_CO_TRY(CheckNotReplaced(config_));
       obstacle_ = std::move(entry.error().message);
     }
   }
@@ -99,6 +113,8 @@ class Waiting {
     NEAP_CO_LET(const os::EtcdRoster roster, co_await environment_.etcd().ReadRoster());
     for (const os::EtcdRoster::Member& listed : roster.members) {
       if (listed.name != config_.name || listed.peer == config_.peer) continue;
+      if (fs::exists(config_.dir / kAsideFolder))
+        NEAP_CO_TRY(os::WritePrivateFile(config_.dir / kReplacedFile, listed.peer));
       co_return Fail(ErrorKind::kUnavailable,
                      "etcd has another {}, at {}. If that is the one to go, run `neap etcd "
                      "replace` again, without --majority-lost",
@@ -180,6 +196,7 @@ class Waiting {
 
 Result<Entry> AwaitEntry(const NodeConfig& config) {
   NEAP_LET(auto peers, PeersOf(config));
+  NEAP_TRY(CheckNotReplaced(config));
   const bool has_data = HasEtcdData(config.dir);
   if (has_data) Founding::Forget(config);
   if (has_data && peers.size() == 1) return Entry{config.members};

@@ -60,9 +60,13 @@ std::string Advice(const ReplaceOptions& options, const Site& site) {
            "2. Start every member, restart the other nodes, and run `neap catalog rebuild`.\n";
   }
   return fmt::format(
-      "1. Copy {} to /etc/neap there, and start {} with an empty data folder. It joins by itself.\n"
-      "2. Copy every other machine's folder to it again. A node uses the new member once it has "
-      "restarted,\n   so restart them one at a time before you replace another member.\n",
+      "1. See that the old machine never starts {1} again.\n"
+      "2. Copy every other machine's folder to it again. A member reads there whom it must hear "
+      "after a power loss.\n"
+      "3. Copy {0} to /etc/neap there, and start {1} with an empty data folder. It joins by "
+      "itself.\n"
+      "4. A node uses the new member once it has restarted, so restart them one at a time before "
+      "you replace another member.\n",
       site.FolderOf(options.machine).native(), options.member);
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cli/serve/etcd_roll_call.h"
 #include "cli/serve/etcd_start_rule.h"
 #include "os/etcd.h"
@@ -31,6 +33,8 @@ class Returning {
         server_(runtime_, handlers_) {
     handlers_.On<GetLog>([this](rpc::Channel&, GetLog call) -> Task<Result<GetLog::Reply>> {
       may_lead_until_[call.asker] = runtime_.Now();
+      if (std::ranges::none_of(peers_, [&](auto& peer) { return peer.second == call.asker; }))
+        stranger_ = call.asker;
       co_return GetLog::Reply{log_, log_ && (being_judged_ || has_turn())};
     });
   }
@@ -139,8 +143,16 @@ class Returning {
             "in the runbook",
             config_.name, fmt::join(unheard_, " and "));
       } else {
-        spdlog::warn("{} waits for the other members to make a quorum ({})", config_.name,
-                     obstacle_);
+        spdlog::warn(
+            "{} waits for the other members to make a quorum ({}). If one of them keeps exiting, "
+            "see \"Mend etcd\" in the runbook",
+            config_.name, obstacle_);
+      }
+      if (!stranger_.empty()) {
+        spdlog::warn(
+            "A member at {} has called, and `members` does not list it. If it is new, give this "
+            "machine its new files, and restart {}",
+            stranger_, config_.name);
       }
     }
   }
@@ -152,6 +164,7 @@ class Returning {
   const std::optional<os::EtcdLog> log_;
   RollCall roll_call_;
   std::map<Address, Uptime> may_lead_until_;
+  Address stranger_;  // A member that has asked, and that the config does not list.
   bool being_judged_ = false;
   Turn turn_ = Turn::kHearMore;
   std::vector<NodeName> unheard_;

@@ -175,10 +175,9 @@ Result<> Init(const InitOptions& options) {
       fs::canonical(site.dir()).native());
   if (adds_members) {
     fmt::print(
-        "\netcd has new members. Copy every machine's folder, the old ones too, and start all new\n"
-        "nodes. Once `neap status` counts {} members up, restart the old nodes one at a time, "
-        "etcd's "
-        "first.\n",
+        "\netcd has new members. Copy every machine's folder, the old ones first. Start\n"
+        "all new nodes. Once `neap status` counts {} members up, restart the old nodes\n"
+        "one at a time, beginning with etcd's.\n",
         members);
   } else if (members < kAdvisedMembers && nodes_on.size() > 1) {
     fmt::print(
