@@ -38,6 +38,7 @@ class Attempt final : public Transaction, public internal::Linked {
     bool writes = false;
     bool upkeep = false;  // It answers no client, so a key that may have expired counts as alive.
     std::optional<Uptime> giving_way_since;
+    std::optional<KeyHash> demanded;  // The last key at which it was counted: see Demand.
     std::optional<KeyHash> queued_at;
     Semaphore::Permit head_of_queue;  // See Sleepers::Queue.
     bool has_given_way = false;
@@ -94,11 +95,6 @@ class Attempt final : public Transaction, public internal::Linked {
   Mark Watch(FamilyIndex family, std::string_view key) override;
   std::optional<bool> WrittenSince(FamilyIndex family, std::string_view key, Mark mark) override;
   Task<> AwaitPut(const Vigil& vigil) override;
-  void AppendReadHashes(std::vector<std::uint32_t>& hashes) const {
-    for (const KeyRead& read : key_reads_) hashes.push_back(read.hash);
-  }
-  // Other than the members of a collection, whose key it has read.
-  [[nodiscard]] bool scanned_keys() const { return !scanned_.empty(); }
   [[nodiscard]] bool has_waiters() const override { return sleepers_.has_waiters(); }
   [[nodiscard]] bool has_ready_keys() const override { return sleepers_.lines().has_ready_keys(); }
   [[nodiscard]] bool Awaited(FamilyIndex family, std::string_view key) const override {

@@ -31,6 +31,7 @@ void Attempt::WaitOn(const Vigil& vigil, Role role, std::optional<std::string_vi
   Lines::Client client{HashesOf(vigil.family, vigil.keys), role};
   if (destination) client.destination = HashOf(vigil.family, *destination);
   visit_ = Sleepers::Visit{vigil.since, std::move(client)};
+  if (role == Role::kConsumer) visit_->names = vigil.keys;
 }
 
 bool Attempt::MakesReady(FamilyIndex family, std::optional<std::string_view> key) {
@@ -40,6 +41,8 @@ bool Attempt::MakesReady(FamilyIndex family, std::optional<std::string_view> key
     const Write write = TakeWrite(rest);
     const KeyHash written = HashOf(write.family, write.entry.key);
     if (lines.WouldMakeReady(write, written)) made_ready_.insert(written);
+    if (!write.deletes_range) continue;
+    for (const KeyHash stream : lines.StreamsIn(write)) made_ready_.insert(stream);
   }
   counted_bytes_ = writes_.size();
   if (!key || lines.has_movers()) return !made_ready_.empty();
@@ -90,8 +93,11 @@ Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, KeyUse use) {
     co_await AwaitWay(push, most, afresh);
   }
   const auto obstacle = [&] { return sleepers_.lines().AheadAt(hash, use, GivingWaySince()); };
-  if (series_.hold == Hold::kNobody && series_.queued_at != hash &&
-      ((use.writes && sleepers_.HasQueue(hash)) || obstacle())) {
+  const bool waits = (use.writes && sleepers_.HasQueue(hash)) || obstacle();
+  if (use.writes && !use.may_block && std::exchange(series_.demanded, hash) != hash) {
+    sleepers_.OnDemand(hash, waits);
+  }
+  if (series_.hold == Hold::kNobody && series_.queued_at != hash && waits) {
     const Uptime began = context_.shared.runtime.Now();
     if (began >= GivingWaySince() + most) co_return;
     series_.queued_at = hash;

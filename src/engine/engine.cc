@@ -20,7 +20,6 @@
 #include "engine/orphans.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
-#include "engine/recent_writes.h"
 #include "engine/salvager.h"
 #include "engine/throttle.h"
 #include "engine/tree.h"
@@ -106,24 +105,14 @@ struct Engine::Parts {
         Journal& journal)
       : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
-  // When a write's client was last looked for. For a forwarded one, that is first as it comes.
-  struct Looked {
-    Uptime at;
-    // `empty_writes` as it was then, if the write has since kept its place among the writers.
-    std::optional<std::uint64_t> empty_writes;
-  };
-
-  Task<Result<LogIndex>> Try(Intent intent, Body body);
+  Task<Result<LogIndex>> Try(Intent intent, Body body, Sleepers::Stay* stay = nullptr);
   void Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const;
   [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
   Task<Result<>> Vet(Intent intent, Attempt& attempt);
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
   Task<Result<>> AwaitWrite(Intent intent);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
-  Result<LogIndex> Log(Attempt& attempt, const Intent& intent);
-  [[nodiscard]] RecentWrites::Keys WrittenKeys(const Attempt& attempt) const;
-  [[nodiscard]] bool MustLookForClient(Attempt& attempt, const Fence* fence,
-                                       const Looked& looked) const;
+  Result<LogIndex> Log(Attempt& attempt, const Intent& intent, Sleepers::Stay* stay);
   LogIndex Append(Attempt& attempt);
   LogIndex LastToAwait(const Attempt& attempt);
   void Absorb(LogIndex index, Instant time, Bytes writes);
@@ -138,7 +127,6 @@ struct Engine::Parts {
   Tree tree{context};
   // Held by a transaction that is being run again. Writers pass it by while nobody wants it.
   Semaphore writers{1};
-  std::uint64_t empty_writes = 0;  // Those that found nothing to change, and so needed no turn.
   Loners loners{context.shared.runtime};
   // Its transactions are never slowed, so they wait in none of the later parts.
   Orphans orphans{context, memtables, tree,
@@ -158,7 +146,6 @@ struct Engine::Parts {
   Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
-  RecentWrites recent_writes{context.shared.runtime};
   Scope absorbing;
 };
 
@@ -175,8 +162,6 @@ void Engine::TakeUpLines(LinesCopy& copy) {
   if (first) copy.SetClient(Lines::kAbsentees, nullptr);
   parts_->sleepers.TakeUp(copy);
 }
-
-RecentWrites& Engine::recent_writes() { return parts_->recent_writes; }
 
 void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
 
@@ -247,15 +232,33 @@ bool Engine::failing() const {
 
 Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   Meter& meter = *intent.meter;
-  for (;;) {
-    Result<LogIndex> awaited = co_await parts_->Try(intent, body);
+  Fence* const fence = intent.writes ? intent.fence : nullptr;
+  while (Signal* const obstacle = fence != nullptr ? fence->Obstacle() : nullptr) {
+    co_await obstacle->Wait();
+  }
+  for (Sleepers::Stay stay(parts_->sleepers);;) {
+    Result<LogIndex> awaited =
+        co_await parts_->Try(intent, body, fence != nullptr ? &stay : nullptr);
     meter.End();
-    if (awaited || !meter.starved()) co_return awaited;
-    NEAP_CO_TRY(co_await meter.AwaitMemory());
+    if (!awaited && meter.starved()) {
+      NEAP_CO_TRY(co_await meter.AwaitMemory());
+      continue;
+    }
+    if (const std::optional<Instant> client = stay.client()) {
+      fence->OnOrdered();
+      fence->OnStay(*client);
+      co_await stay.AwaitRun();
+      continue;
+    }
+    // Any other outcome may be followed by another run.
+    const bool final = (awaited || awaited.error().kind == ErrorKind::kInvalid) &&
+                       (intent.time_check == nullptr || intent.time_check->BorneOut());
+    if (fence != nullptr && final) fence->OnOrdered();
+    co_return awaited;
   }
 }
 
-Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
+Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, Sleepers::Stay* stay) {
   Meter& meter = *intent.meter;
   if (meter.MustRest()) co_await meter.Rest();
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
@@ -266,12 +269,8 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
-  Looked last_look{.at = context.shared.runtime.Now()};
   for (bool first = true;; first = false) {
-    if (series.hold == Hold::kNobody) {
-      turn.Give();
-      last_look.empty_writes.reset();
-    }
+    if (series.hold == Hold::kNobody) turn.Give();
     if (series.hold != Hold::kNobody && !turn.held()) co_await turn.Take(writers);
     while (!turn.held() && context.readers_held_off) co_await writers.Acquire();
     while (memtables.behind()) co_await memtables.CaughtUp();
@@ -299,7 +298,6 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
     }
 
     Verdict verdict;
-    bool looked = false;
     for (bool large = attempt.writes().size() >= kLargeWriteBytes;;) {
       // Any number of others may have been let in with it, and have logged while it waited.
       run.needs_room = large && (turn.held() || attempt.overtaken());
@@ -314,11 +312,6 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
         large = false;
         if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
         if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
-      } else if (verdict.step == kLog && !looked &&
-                 MustLookForClient(attempt, intent.fence, last_look)) {
-        looked = run.awaited_clocks = true;  // It is a wait after its work, as that is.
-        NEAP_CO_TRY(co_await intent.fence->LookForClient());
-        last_look = {context.shared.runtime.Now(), empty_writes};
       } else {
         break;
       }
@@ -339,7 +332,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body) {
       co_await io::Sleep(context.shared.runtime, *doubt);
       continue;
     }
-    if (verdict.step == kLog) co_return Log(attempt, intent);
+    if (verdict.step == kLog) co_return Log(attempt, intent, stay);
     if (attempt.torn()) Rare<"engine: a very large entry came during a transaction">();
     if (attempt.barged()) Rare<"engine: a transaction gives up its turn for a blocked client">();
     Rare<"engine: transaction run again">();
@@ -388,31 +381,7 @@ bool Engine::Parts::MustWaitForTurn(const Attempt& attempt) const {
          (context.exclusive_since && attempt.last_expired() > ToExpiry(*context.exclusive_since));
 }
 
-RecentWrites::Keys Engine::Parts::WrittenKeys(const Attempt& attempt) const {
-  RecentWrites::Keys keys;
-  for (std::string_view writes = attempt.writes(); !writes.empty();) {
-    const Write write = TakeWrite(writes);
-    keys.range = keys.range || write.deletes_range;
-    keys.hashes.push_back(memtables.Hash(write.entry.key).hash);
-  }
-  return keys;
-}
-
-bool Engine::Parts::MustLookForClient(Attempt& attempt, const Fence* fence,
-                                      const Looked& looked) const {
-  constexpr Duration kFreshLook = 100ms;
-  if (fence == nullptr || !attempt.has_writes()) return false;
-  const std::optional<Fence::Late> late = fence->late();
-  if (!late) return false;
-  // A write watches if its link may be slow, and there each look holds up the whole database.
-  const bool fresh = recent_writes.Watches(fence->request()) &&
-                     context.shared.runtime.Now() - looked.at < kFreshLook;
-  if (fresh && looked.empty_writes == empty_writes) return false;
-  return (!fresh && attempt.queue_work()->popped_bytes > 0) ||
-         recent_writes.MayHaveUsed(WrittenKeys(attempt), fence->request(), late->writes_before);
-}
-
-Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
+Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent, Sleepers::Stay* stay) {
   Fence* const fence = intent.fence;
   NEAP_TRY(attempt.CheckAlive());
   if (attempt.meter().starved()) return Meter::Starved();
@@ -421,21 +390,12 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent) {
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     if (fence != nullptr) fence->OnLogging();
   }
-  if (intent.writes && !intent.upkeep) {
-    if (!attempt.has_writes()) ++empty_writes;
-    RecentWrites::Keys used;
-    if (recent_writes.wants_keys()) {
-      used = WrittenKeys(attempt);
-      attempt.AppendReadHashes(used.hashes);
-      used.range = used.range || attempt.scanned_keys();
-    }
-    recent_writes.Add(used, fence != nullptr ? fence->request() : 0);
-  }
   attempt.TakeEffect();
-  const LogIndex awaited = attempt.has_writes() ? Append(attempt) : LastToAwait(attempt);
+  const bool wrote = attempt.has_writes();
+  const LogIndex awaited = wrote ? Append(attempt) : LastToAwait(attempt);
   if (std::optional<Sleepers::Visit> visit = attempt.visit()) {
     if (visit->waits_on) visit->waits_on->at_primary = !intent.forwarded;
-    sleepers.OnVisit(*visit);
+    stay != nullptr ? stay->OnVisit(*visit, wrote) : sleepers.OnVisit(*visit);
   }
   return awaited;
 }

@@ -24,24 +24,21 @@ namespace neap::engine {
 
 class LinesCopy;
 class Memtable;
-class RecentWrites;
 
-// Has the last word on a transaction's writes, at the moment that they would be logged.
+// Has the first word on when a write runs, and the last on whether it is logged.
 class Fence {
  public:
+  // What it must wait for before it is run. Null once there is nothing.
+  [[nodiscard]] virtual Signal* Obstacle() = 0;
+  // At the moment that its writes would be logged.
   [[nodiscard]] virtual Result<> Pass() = 0;
   // It has passed, and its writes are the next to be logged.
-  virtual void OnLogging() {}
-
-  // A write that has taken so long that its client may have given up, and have written again.
-  struct Late {
-    std::uint64_t writes_before = 0;  // RecentWrites::count, as it came.
-  };
-  [[nodiscard]] virtual std::optional<Late> late() const { return std::nullopt; }
-  [[nodiscard]] virtual std::uint64_t request() const { return 0; }  // See RecentWrites::Watch.
-  // Comes before Pass if it is late, and could undo another write or pops from a list. This or Pass
-  // then fails if its client has gone.
-  virtual Task<Result<>> LookForClient() { co_return {}; }
+  virtual void OnLogging() = 0;
+  // It has its place in the order of writes, though its reply may have to wait.
+  virtual void OnOrdered() = 0;
+  // It is a blocked client's try that found nothing, and will be run again as the next try of the
+  // wait with that Vigil::since. See engine/demand.h.
+  virtual void OnStay(Instant since) = 0;
 
  protected:
   ~Fence() = default;
@@ -104,8 +101,6 @@ class Engine {
   // failure nothing was logged: kUnavailable if the writer has to back off, kInvalid past
   // Settings::max_bytes, or else the body's own error.
   Task<Result<LogIndex>> Transact(Intent intent, Body body);
-
-  [[nodiscard]] RecentWrites& recent_writes();
 
   // As Transact, for a body that only reads, on the terms of engine/glance.h. Absent if it gave up.
   [[nodiscard]] std::optional<LogIndex> Glance(GlanceDepth depth,

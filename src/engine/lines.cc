@@ -33,6 +33,10 @@ FamilyIndex FamilyOf(KeyHash key) {
   return static_cast<FamilyIndex>(static_cast<std::uint64_t>(key) >> kFamilyShift);
 }
 
+bool Deletes(const Write& range, std::string_view key) {
+  return key >= range.entry.key && (!range.end || key < *range.end);
+}
+
 // What a mover makes ready joins the end of the queue.
 bool Lines::Turn::operator<(const Turn& other) const {
   return std::forward_as_tuple(entry, movers.size(), write, movers) <
@@ -43,8 +47,12 @@ bool Lines::Ready::HoldsUp(const KeyUse& use) const {
   return use.writes || roles.contains(Role::kTaker) || roles.contains(Role::kConsumer);
 }
 
-void Lines::Join(Instant since, const Client& client) {
+void Lines::Join(Instant since, const Client& client, std::span<const std::string> names) {
   NEAP_CHECK(clients_.emplace(since, client).second);
+  for (std::size_t i = 0; client.role == Role::kConsumer && i < client.keys.size(); ++i) {
+    std::optional<std::string>& name = streams_[client.keys[i]];
+    if (!name && i < names.size()) name = names[i];
+  }
   for (const KeyHash key : client.keys) {
     standing_.emplace(key, client.role, since);
     if (client.destination) ++moves_[{*client.destination, key}];
@@ -58,6 +66,9 @@ void Lines::Leave(Instant since) {
   const Client& client = left.mapped();
   for (const KeyHash key : client.keys) {
     standing_.erase({key, client.role, since});
+    if (client.role == Role::kConsumer && !FirstFrom(key, client.role, Instant::min())) {
+      streams_.erase(key);
+    }
     if (client.destination && --moves_.at({*client.destination, key}) == 0) {
       moves_.erase({*client.destination, key});
     }
@@ -158,6 +169,25 @@ bool Lines::Awaited(KeyHash key) const {
   if (clients_.contains(kAbsentees)) return true;
   const auto first = standing_.lower_bound({key, kRoles.front(), Instant::min()});
   return (first != standing_.end() && std::get<KeyHash>(*first) == key) || IsDestination(key);
+}
+
+std::vector<KeyHash> Lines::StreamsIn(const Write& range) const {
+  std::vector<KeyHash> keys;
+  for (auto at = streams_.lower_bound(KeyHash{std::uint64_t{range.family} << kFamilyShift});
+       at != streams_.end() && FamilyOf(at->first) == range.family; ++at) {
+    if (!at->second || Deletes(range, *at->second)) keys.push_back(at->first);
+  }
+  return keys;
+}
+
+std::vector<Instant> Lines::FirstTakers(KeyHash key, std::size_t most) const {
+  std::vector<Instant> takers;
+  const Standing last(key, Role::kTaker, Instant::max());
+  for (auto at = standing_.lower_bound({key, Role::kTaker, Instant::min()});
+       at != standing_.end() && *at <= last && takers.size() < most; ++at) {
+    takers.push_back(std::get<Instant>(*at));
+  }
+  return takers;
 }
 
 bool Lines::IsDestination(KeyHash key) const {

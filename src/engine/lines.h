@@ -14,6 +14,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -34,6 +35,8 @@ template <class Keys>
   return hashes;
 }
 [[nodiscard]] FamilyIndex FamilyOf(KeyHash key);
+// Whether a range delete covers that key of its family.
+[[nodiscard]] bool Deletes(const Write& range, std::string_view key);
 
 class LinesCopy;
 
@@ -75,8 +78,8 @@ class Lines {
   // A key that was ready at the last primary. All that stand there have yet to look.
   void InheritReady(KeyHash key, const Turn& turn);
 
-  // It has just looked at all of its keys.
-  void Join(Instant since, const Client& client);
+  // It has just looked at all of its keys. `names` are those of a consumer's, if they are known.
+  void Join(Instant since, const Client& client, std::span<const std::string> names = {});
   void Leave(Instant since);
   // It has found nothing there, and goes on to another key.
   void OnLooked(Place place);
@@ -95,6 +98,10 @@ class Lines {
   // Whether some client waits for the key, or would move an element there.
   [[nodiscard]] bool Awaited(KeyHash key) const;
   [[nodiscard]] bool IsReady(KeyHash key) const { return ready_.contains(key); }
+  // The streams with consumers that a range delete may remove.
+  [[nodiscard]] std::vector<KeyHash> StreamsIn(const Write& range) const;
+  // The longest waiting first.
+  [[nodiscard]] std::vector<Instant> FirstTakers(KeyHash key, std::size_t most) const;
   // Those of a role that have yet to look at the key, the longest waiting first.
   [[nodiscard]] std::vector<Instant> YetToLook(KeyHash key, Role role, std::size_t most) const;
   // The indexes of the keys that a client has yet to look at, in the order that they are served.
@@ -138,6 +145,7 @@ class Lines {
   std::map<Instant, Client> clients_;
   std::set<Standing> standing_;
   std::map<std::pair<KeyHash, KeyHash>, std::size_t> moves_;  // Clients, by destination and source.
+  std::map<KeyHash, std::optional<std::string>> streams_;  // Those with consumers, and their names.
   std::map<KeyHash, Ready> ready_;
   std::uint64_t entries_ = 0;
   Turn next_turn_;

@@ -35,6 +35,7 @@ struct QueueWork {
   std::optional<std::uint64_t> member;  // and of the last that it added to a sorted set.
   bool takes = false;                   // From a queue that it does not add to.
   bool by_worker = false;               // It wrote what a worker keeps about itself.
+  bool needs_client = false;            // It may take something that only its reply will tell of.
   bool pipelined = false;        // It has several requests, and one is no excuse for another.
   std::size_t popped_bytes = 0;  // They have left a list, and only the client has them.
   std::size_t filed_bytes = 0;   // The quota has let it store so many of those again.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/rare.h"
+
 namespace neap::engine {
 namespace {
 
@@ -58,9 +60,31 @@ struct Sleepers::Sleeper {
   Places& places;
   std::vector<Places::iterator> taken;
   bool standing_by = false;
+  bool stays = false;  // It is a try, and not a vigil.
   Signal woken;
   io::Timer timer;
 };
+
+Sleepers::Stay::~Stay() {
+  if (untold_) sleepers_.OnVisit({*untold_});
+}
+
+void Sleepers::Stay::OnVisit(const Visit& visit, bool wrote) {
+  const Uptime now = sleepers_.runtime_.Now();
+  if (!until_) until_ = now + kLongestStay;
+  const bool stays = !wrote && visit.waits_on && now < *until_ &&
+                     sleepers_.demand_.Wants(visit.since, *visit.waits_on);
+  const bool untold = stays && (untold_ || sleepers_.lines_.Find(visit.since) == nullptr);
+  client_ = stays ? std::optional(visit.since) : std::nullopt;
+  untold_ = untold ? client_ : std::nullopt;
+  sleepers_.TakeVisit(visit, /*copied=*/!untold);
+}
+
+Task<> Sleepers::Stay::AwaitRun() {
+  Rare<"engine: a blocked client's try stays at the primary">();
+  const Instant since = std::exchange(client_, std::nullopt).value();
+  return sleepers_.Sleep(since, until_.value() - sleepers_.runtime_.Now(), /*stays=*/true);
+}
 
 Instant Sleepers::NewWait(Instant now) {
   // Before format 5 it is also a wait's only date.
@@ -124,14 +148,19 @@ Task<> Sleepers::Await(const Vigil& vigil) {
   }
 
   Wake(vigils_, AnyPlaceOf(since));  // Its host has given that one up.
+  co_await Sleep(since, vigil.most, /*stays=*/false);
+}
+
+Task<> Sleepers::Sleep(Instant since, Duration most, bool stays) {
   awake_.erase(since);
   Sleeper sleeper(runtime_, vigils_);
+  sleeper.stays = stays;
   const absl::Cleanup ending = [&] {
     const bool cancelled = !sleeper.taken.empty();
     cancelled ? OnVisit({since}) : ExpectBack(since);
   };
   sleeper.Take(AnyPlaceOf(since));
-  sleeper.WakeIn(vigil.most);
+  sleeper.WakeIn(most);
   co_await sleeper.woken.Wait();
 }
 
@@ -168,6 +197,21 @@ bool Sleepers::HasQueue(KeyHash key) const {
   return queue != queues_.end() && !queue->second.idle();
 }
 
+void Sleepers::OnDemand(KeyHash key, bool waits) {
+  // An older host would not say in time that the client of a try that stays has gone.
+  if (runtime_.format() < Format::kV6) return;
+  demand_.OnWrite(key, waits);
+  if (waits && !summons_.pending()) summons_.Set(Duration::zero(), [this] { Summon(); });
+}
+
+void Sleepers::Summon() {
+  for (const Instant since : demand_.Review(lines_)) {
+    const auto vigil = vigils_.find(AnyPlaceOf(since));
+    if (vigil != vigils_.end() && !vigil->second->stays) vigil->second->Wake();
+  }
+  if (!demand_.empty()) summons_.Set(Demand::kPeriod, [this] { Summon(); });
+}
+
 void Sleepers::BeginEntry(const Entry& entry) {
   entry_ = entry;
   lines_.BeginEntry(entry.served, runtime_.Now());
@@ -186,6 +230,12 @@ void Sleepers::OnWrites(const Bytes& logged) {
     if (!write.entry.tombstone) WakeAll(listeners_, key);
     ForgetUnseen(write, key);
     if (!entry_.served && key != entry_.next_push) StopExpectingPush(key);
+    if (write.deletes_range) {
+      for (const KeyHash stream : lines_.StreamsIn(write)) {
+        awaited.insert(stream);
+        lines_.OnWrite(write, stream);
+      }
+    }
     if (!lines_.Awaited(key)) continue;
     awaited.insert(key);
     if (entry_.news) lines_.OnWrite(write, key);
@@ -212,9 +262,7 @@ void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {
   unseen_.erase(key);
   if (!write.deletes_range) return;
   std::erase_if(unseen_, [&write](const auto& each) {
-    const std::string_view name = EntryOf(each.second.view()).key;
-    return FamilyOf(each.first) == write.family && name >= write.entry.key &&
-           (!write.end || name < *write.end);
+    return FamilyOf(each.first) == write.family && Deletes(write, EntryOf(each.second.view()).key);
   });
 }
 
@@ -226,7 +274,7 @@ std::optional<Value> Sleepers::Unseen(FamilyIndex family, std::string_view key) 
   return Value{found->second.Share(entry.value), entry.expiry, entry.typed};
 }
 
-void Sleepers::OnVisit(const Visit& visit) {
+void Sleepers::TakeVisit(const Visit& visit, bool copied) {
   std::vector<KeyHash> ready;
   if (const Lines::Client* const client = lines_.Find(visit.since)) {
     for (const std::size_t index : lines_.ReadyFor(visit.since, client->keys)) {
@@ -236,10 +284,12 @@ void Sleepers::OnVisit(const Visit& visit) {
   lines_.Leave(visit.since);
   awake_.erase(visit.since);
   taken_up_.erase(visit.since);
-  if (copy_ != nullptr) copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);
+  if (copy_ != nullptr && copied) {
+    copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);
+  }
   // A forwarded vigil goes on though its client has hung up.
   Wake(vigils_, AnyPlaceOf(visit.since));
-  if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on);
+  if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on, visit.names);
   ExpectBack(visit.since);
   for (const KeyHash key : ready) Review(key, visit.waits_on ? kTakersAtOnce : 1);
 }

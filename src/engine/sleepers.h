@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/sync.h"
+#include "engine/demand.h"
 #include "engine/lines_copy.h"
 #include "io/runtime.h"
 
@@ -31,6 +32,28 @@ class Sleepers {
   struct Visit {
     Instant since;
     std::optional<Lines::Client> waits_on;
+    std::vector<std::string> names;  // See Lines::Join.
+  };
+  // All the runs of one request, which has more than one if it is a try that stays: see Demand.
+  class Stay {
+   public:
+    explicit Stay(Sleepers& sleepers) : sleepers_(sleepers) {}
+    Stay(const Stay&) = delete;
+    Stay& operator=(const Stay&) = delete;
+    ~Stay();
+
+    // In place of Sleepers::OnVisit, for a run that may be followed by another.
+    void OnVisit(const Visit& visit, bool wrote);
+    // After a run that has taken effect: whose try it is, if it stays. Await its next run at once.
+    [[nodiscard]] std::optional<Instant> client() const { return client_; }
+    Task<> AwaitRun();
+
+   private:
+    Sleepers& sleepers_;
+    std::optional<Instant> client_;
+    std::optional<Uptime> until_;
+    // A place that its host has not been told of, and so would never give up or come back to.
+    std::optional<Instant> untold_;
   };
   // What is known of a log entry, beside its writes.
   struct Entry {
@@ -43,7 +66,7 @@ class Sleepers {
   // Where a transaction must wait now, if anywhere.
   using Obstacle = absl::FunctionRef<std::optional<Lines::Place>()>;
 
-  explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime) {}
+  explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime), summons_(runtime) {}
 
   // Each is later than the last, so that it names one client, and is its place in the order. So it
   // may be well after `now`, if the clock has been set back while clients waited.
@@ -65,12 +88,14 @@ class Sleepers {
   // again. This waits for the earlier ones. The permit is null if that time came first.
   Task<Semaphore::Permit> Queue(KeyHash key, Uptime until);
   [[nodiscard]] bool HasQueue(KeyHash key) const;
+  // See Demand::OnWrite.
+  void OnDemand(KeyHash key, bool waits);
 
   // Call these in this order as a transaction takes effect: the first two if it has writes, and
   // the last if it is a try.
   void BeginEntry(const Entry& entry);
   void OnWrites(const Bytes& logged);
-  void OnVisit(const Visit& visit);
+  void OnVisit(const Visit& visit) { TakeVisit(visit, /*copied=*/true); }
   // During a try, whose reads still hold: see Lines.
   void OnLooked(Lines::Place place);
 
@@ -92,6 +117,9 @@ class Sleepers {
   struct Sleeper;
   using Places = std::multimap<Lines::Place, Sleeper*>;
 
+  void TakeVisit(const Visit& visit, bool copied);
+  Task<> Sleep(Instant since, Duration most, bool stays);
+  void Summon();
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes the readers and consumers that have yet to look at that key, and its first taker.
   void WakeAt(KeyHash key);
@@ -115,7 +143,9 @@ class Sleepers {
   Entry entry_;
   std::map<KeyHash, Uptime> expected_pushes_;  // And since when.
   Instant last_wait_{};
+  Demand demand_;
   io::Timer sweep_;
+  io::Timer summons_;
 };
 
 }  // namespace neap::engine

@@ -12,6 +12,8 @@ namespace {
 
 // An answer that takes no longer is not worth asking the clocks for.
 constexpr Duration kQuickAnswer = 5ms;
+// Between two calls about the late writes.
+constexpr Duration kReviewPause = 50ms;
 
 // Null if no other machine can be heard.
 std::shared_ptr<replication::Link> NearestClock(const replication::Links& links) {
@@ -27,6 +29,10 @@ std::shared_ptr<replication::Link> NearestClock(const replication::Links& links)
 }  // namespace
 
 struct CallBacks::Call {
+  [[nodiscard]] bool Withdraws(WriteTag tag) const {
+    return std::ranges::binary_search(withdrawn, tag.request);
+  }
+
   Uptime made;
   Instant earliest{};    // It was surely made no sooner.
   bool excused = false;  // By the clocks, no write had been given up by then.
@@ -50,16 +56,11 @@ class CallBacks::Forwarder {
   // For good. Its next write gets another Forwarder.
   [[nodiscard]] bool failed() const { return failed_ || channel_.expired(); }
   void Allow(Duration patience) { patience_ = std::max(patience_, patience); }
-  void Announce(WriteTag tag) {
-    if (tag.request == 0) stands_by_ = false;
-    if (tag.request != 0) arrived_.push_back(tag);
-  }
-
-  // No call is excused while the result is held.
-  [[nodiscard]] std::shared_ptr<void> Insist() {
-    std::shared_ptr<void> held = insisting_.lock();
-    if (!held) insisting_ = held = std::make_shared<bool>();
-    return held;
+  void Add(Unlogged& write) {
+    writes_.push_back(write);
+    if (write.tag_.request == 0) stands_by_ = false;
+    if (write.tag_.request != 0) arrived_.push_back(write.tag_);
+    if (!review_.pending()) review_.Set(kReviewPause, [this] { Review(); });
   }
 
   // One that has yet to be made.
@@ -72,6 +73,20 @@ class CallBacks::Forwarder {
   }
 
  private:
+  void Review() {
+    for (const Unlogged& write : writes_) {
+      const bool late = write.call_->over && write.late_at_ <= all_.runtime_.Now();
+      if (late && write.tag_.request != 0 && !write.deserted_) arrived_.push_back(write.tag_);
+    }
+    if (!arrived_.empty()) NextCall();
+    if (!writes_.empty() && !failed()) review_.Set(kReviewPause, [this] { Review(); });
+  }
+
+  void NoteDeserted(const Call& call) {
+    if (call.withdrawn.empty()) return;
+    for (Unlogged& write : writes_) write.deserted_ = write.deserted_ || call.Withdraws(write.tag_);
+  }
+
   Task<> Make() {
     co_await io::Yield(all_.runtime_);
     const std::shared_ptr<Call> call = std::exchange(next_, nullptr);
@@ -90,6 +105,8 @@ class CallBacks::Forwarder {
       Result<StillWaiting::Reply> reply = co_await std::move(answer);
       if (reply) {
         call->withdrawn = std::move(reply->withdrawn);
+        std::ranges::sort(call->withdrawn);
+        NoteDeserted(*call);
       } else {
         Rare<"host: a forwarder did not answer a call back">();
         failed_ = true;
@@ -109,7 +126,7 @@ class CallBacks::Forwarder {
     witness->Want(beat);
     while (witness->answered_beat() < beat) co_await witness->renewed().Wait();
     const Instant latest = std::max(runtime.WallTime(), witness->sample().clock.latest);
-    if (!stands_by_ || !insisting_.expired() || latest >= earliest + kStandBy) co_return;
+    if (!stands_by_ || latest >= earliest + kStandBy) co_return;
     Rare<"host: the clocks stood in for a slow forwarder's answer">();
     call.excused = true;
     call.changed.NotifyAll();
@@ -122,22 +139,28 @@ class CallBacks::Forwarder {
   Duration patience_{};
   bool failed_ = false;
   bool stands_by_ = true;
-  std::weak_ptr<void> insisting_;
   std::shared_ptr<Call> next_;
   std::list<std::weak_ptr<Call>> made_;  // Unlogged writes keep theirs alive.
+  internal::LinkedList<Unlogged> writes_;
   std::vector<WriteTag> arrived_;
+  io::Timer review_{all_.runtime_};
   Scope scope_;
 };
 
 CallBacks::Unlogged::Unlogged(CallBacks& all, replication::Commons& commons, DbId db,
-                              rpc::Channel& channel, Duration patience, WriteTag tag)
-    : all_(all), db_(db), request_(tag.request), forwarder_(all.forwarders_[&channel].lock()) {
+                              rpc::Channel& channel, Duration patience, WriteTag tag,
+                              Uptime late_at)
+    : all_(all),
+      db_(db),
+      tag_(tag),
+      late_at_(late_at),
+      forwarder_(all.forwarders_[&channel].lock()) {
   if (!forwarder_ || forwarder_->failed()) {
     forwarder_ = std::make_shared<Forwarder>(all, commons, channel);
     all.forwarders_[&channel] = forwarder_;
   }
   forwarder_->Allow(patience);
-  forwarder_->Announce(tag);
+  forwarder_->Add(*this);
   call_ = forwarder_->NextCall();
   Counts& counts = all.unlogged_[db];
   const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
@@ -145,22 +168,14 @@ CallBacks::Unlogged::Unlogged(CallBacks& all, replication::Commons& commons, DbI
 }
 
 CallBacks::Unlogged::~Unlogged() {
+  unlink();
   Counts& counts = all_.unlogged_.at(db_);
   const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
   if (--count->second == 0) counts.erase(count);
   if (counts.empty()) all_.unlogged_.erase(db_);
 }
 
-bool CallBacks::Unlogged::refused() const {
-  return forwarder_->failed() || std::ranges::count(call_->withdrawn, request_) > 0;
-}
-
-Task<> CallBacks::Unlogged::CallAgain(WriteTag tag) {
-  const std::shared_ptr<void> insisting = forwarder_->Insist();
-  forwarder_->Announce(tag);
-  call_ = forwarder_->NextCall();
-  while (!call_->over) co_await call_->changed.Wait();
-}
+bool CallBacks::Unlogged::refused() const { return forwarder_->failed() || call_->Withdraws(tag_); }
 
 Task<> CallBacks::AwaitCalls(DbId db, const Unlogged* own, bool by_clocks) {
   std::vector<std::pair<std::shared_ptr<Forwarder>, std::shared_ptr<Call>>> calls;

@@ -10,6 +10,9 @@
 // A slow forwarder would so slow all. But one that has answered a call about a write gives it up no
 // sooner than AtMost(kStandBy) later, from format 5. So for other requests it is as good as an
 // answer if two machines' clocks, of which one is right, show that less than that has passed.
+//
+// The answer to a write's first call also says whether its client has gone: see host/write_order.h.
+// While it is late the forwarder is asked again and again, but nobody waits for those answers.
 #pragma once
 
 #include <limits>
@@ -40,7 +43,8 @@ struct StillWaiting {
   struct Reply {
     static constexpr std::size_t kFieldsInV4 = 0;
 
-    std::vector<std::uint64_t> withdrawn;  // Of those that arrived. They must not be logged.
+    // Their clients may have gone. One that this call is the first to name must not be logged.
+    std::vector<std::uint64_t> withdrawn;
   };
 
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
@@ -53,27 +57,28 @@ class CallBacks {
 
  public:
   // A forwarded write, from when it comes until it is logged or dropped.
-  class Unlogged {
+  class Unlogged : public internal::Linked {
    public:
     // The forwarder has `patience` to answer each call.
     Unlogged(CallBacks& all, replication::Commons& commons, DbId db, rpc::Channel& channel,
-             Duration patience, WriteTag tag);
+             Duration patience, WriteTag tag, Uptime late_at);
     Unlogged(const Unlogged&) = delete;
     Unlogged& operator=(const Unlogged&) = delete;
     ~Unlogged();
 
     // It must not be logged.
     [[nodiscard]] bool refused() const;
-    // Has the forwarder look for its client again. No clocks can stand in for that answer, so every
-    // request that comes meanwhile waits.
-    Task<> CallAgain(WriteTag tag);
+    // By a later answer than the first, its client may have gone.
+    [[nodiscard]] bool deserted() const { return deserted_; }
 
    private:
     friend class CallBacks;
 
     CallBacks& all_;
     DbId db_;
-    std::uint64_t request_;
+    WriteTag tag_;
+    Uptime late_at_;
+    bool deserted_ = false;
     std::shared_ptr<Forwarder> forwarder_;
     std::shared_ptr<Call> call_;  // The first since it came.
   };

@@ -16,16 +16,13 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
-  if (!unlogged_ || unlogged_->refused()) lapsed_ = true;
+  if (!unlogged_ || unlogged_->refused() || (unlogged_->deserted() && MustHaveClient())) {
+    lapsed_ = true;
+  }
   unlogged_.reset();
   if (!lapsed_) return {};
   Rare<"host: a forwarded write came too late">();
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");
-}
-
-Task<Result<>> ForwardFence::LookForClient() {
-  if (unlogged_ && request() != 0 && !unlogged_->refused()) co_await unlogged_->CallAgain(tag());
-  co_return {};
 }
 
 Uptime ForwardFence::Deadline() const {

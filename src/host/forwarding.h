@@ -18,20 +18,19 @@ namespace neap::host {
 // On the primary.
 class ForwardFence final : public KeepingFence {
  public:
-  ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, DbId db,
-               rpc::Channel& channel, Uptime heard, Uptime sent, Duration window, WriteTag tag,
+  ForwardFence(replication::Replicas& replicas, CallBacks& call_backs, WriteOrder::Place& place,
+               rpc::Channel& channel, Uptime heard, Duration window, WriteTag tag,
                const std::string& result)
-      : KeepingFence(replicas, db, result, sent, tag),
+      : KeepingFence(replicas, place, result, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
         channel_(channel),
         heard_(heard),
         window_(window),
-        unlogged_(std::in_place, call_backs, replicas.context().commons, db, channel, window, tag) {
-  }
+        unlogged_(std::in_place, call_backs, replicas.context().commons, place.db(), channel,
+                  window, tag, place.late_at()) {}
 
   [[nodiscard]] Result<> Pass() override;
-  Task<Result<>> LookForClient() override;
   // Null after Pass.
   [[nodiscard]] const CallBacks::Unlogged* unlogged() const {
     return unlogged_ ? &*unlogged_ : nullptr;

@@ -1,8 +1,6 @@
 #include "host/outcomes.h"
 
-#include "engine/recent_writes.h"
 #include "io/patience.h"
-#include "redis/limits.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -16,19 +14,13 @@ struct FindOutcome {
   WriteTag tag;
 };
 
+// Version 0.5 sends it before a write that may be slow.
 struct WatchWrites {
   static constexpr rpc::Type kType = 112;
 
   DbId db{};
   std::uint64_t request = 0;
 };
-
-// Null unless the database is served here.
-engine::RecentWrites* RecentWritesOf(replication::Replicas& replicas, DbId db) {
-  replication::Primary* const primary = replicas.PrimaryOf(db);
-  if (primary == nullptr || primary->engine() == nullptr) return nullptr;
-  return &primary->engine()->recent_writes();
-}
 
 // Zero before format 5.
 std::uint64_t NumberRequest(io::Runtime& runtime) {
@@ -37,21 +29,10 @@ std::uint64_t NumberRequest(io::Runtime& runtime) {
 
 }  // namespace
 
-KeepingFence::KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result,
-                           Uptime sent, WriteTag tag)
-    : replicas_(replicas), db_(db), result_(result), sent_(sent), tag_(tag) {
-  if (const auto* const recent = RecentWritesOf(replicas, db)) writes_before_ = recent->count();
-}
-
-std::optional<engine::Fence::Late> KeepingFence::late() const {
-  if (replicas_.context().runtime.Now() < sent_ + redis::kHeldUp) return std::nullopt;
-  return Late{writes_before_};
-}
-
-Task<Result<>> LocalFence::LookForClient() {
-  if (caller_ == nullptr) co_return {};
-  caller_->OnHeldUp();
-  co_return caller_->CheckPresent();
+Result<> LocalFence::Pass() {
+  if (caller_ == nullptr || !MustHaveClient()) return {};
+  if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
+  return caller_->CheckPresent();
 }
 
 void KeepingFence::OnLogging() {
@@ -59,7 +40,7 @@ void KeepingFence::OnLogging() {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
   if (tag_.request == 0) return;
-  replication::Store& store = replicas_.Find(db_)->store();
+  replication::Store& store = replicas_.Find(place_.db())->store();
   tag_.after = store.history().committed();
   replication::WriteResult result{tag_.request};
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
@@ -68,46 +49,49 @@ void KeepingFence::OnLogging() {
   store.results().Expect(std::move(result));
 }
 
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime started)
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller)
     : finder_(finder),
       caller_(caller),
-      started_(started),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
   if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
 }
 
-void OutcomeFinder::Sent::Announce(rpc::Channel& channel, DbId db) const {
-  if (tag_.request != 0) channel.Send(WatchWrites{db, tag_.request});
-}
-
-// Heartbeats and newer writes pass a large one, so nothing else bounds how late it may come.
-void OutcomeFinder::Sent::OnArrived(WriteTag tag) {
+bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
   const Uptime now = finder_.replicas_.context().runtime.Now();
   tag_ = tag;
-  const bool again = stand_by_until_ != Uptime{};
-  stand_by_until_ = now + replication::AtMost(kStandBy);
-  if (caller_ == nullptr || now - started_ < redis::kHeldUp) return;
-  caller_->OnHeldUp();
-  withdrawn_ = !caller_->CheckPresent() ||
-               (!again && caller_->backlogged() && now - left_ >= replication::kLease);
+  const bool again =
+      std::exchange(stand_by_until_, now + replication::AtMost(kStandBy)) != Uptime{};
+  if (caller_ == nullptr) return false;
+  if (again) return caller_->MayHaveGone();
+  if (caller_->blocking()) finder_.tries_.push_back(*this);
+  // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
+  return withdrawn_ = !caller_->CheckPresent() ||
+                      (caller_->backlogged() && now - left_ >= replication::kLease);
+}
+
+StillWaiting::Reply OutcomeFinder::Answer(const StillWaiting& call) {
+  StillWaiting::Reply reply;
+  // So a try that stays at its primary takes nothing that is pushed after its client has closed.
+  for (Sent& sent : tries_) {
+    sent.withdrawn_ = sent.withdrawn_ || sent.caller_->ended();
+    if (sent.withdrawn_) reply.withdrawn.push_back(sent.tag_.request);
+  }
+  for (const WriteTag& tag : call.arrived) {
+    const auto sent = sent_.find(tag.request);
+    if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
+      reply.withdrawn.push_back(tag.request);
+    }
+  }
+  return reply;
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
       [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<StillWaiting::Reply>> {
-        StillWaiting::Reply reply;
-        for (const WriteTag& tag : call.arrived) {
-          const auto sent = sent_.find(tag.request);
-          if (sent != sent_.end()) sent->second->OnArrived(tag);
-          if (sent == sent_.end() || sent->second->withdrawn())
-            reply.withdrawn.push_back(tag.request);
-        }
-        co_return reply;
+        co_return Answer(call);
       });
-  handlers.On<WatchWrites>([this](rpc::Channel& /*channel*/, WatchWrites watch) {
-    if (auto* const recent = RecentWritesOf(replicas_, watch.db)) recent->Watch(watch.request);
-  });
+  handlers.On<WatchWrites>([](rpc::Channel& /*channel*/, WatchWrites /*watch*/) {});
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });
 }

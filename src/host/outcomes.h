@@ -13,6 +13,7 @@
 #include <cstdint>
 
 #include "host/call_backs.h"
+#include "host/write_order.h"
 #include "redis/backend.h"
 #include "replication/replicas.h"
 
@@ -25,13 +26,13 @@ struct Outcome {
   Bytes result;
 };
 
-// On a primary: has a write logged with its result, as that is by then.
+// On a primary: keeps a write in order, and has it logged with its result, as that is by then.
 class KeepingFence : public engine::Fence {
  public:
-  // Without a tag it is kept only if it is a worker's, since all would cost too much. Its client
-  // has waited since `sent` at the earliest.
-  KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result, Uptime sent,
-               WriteTag tag = {});
+  // Without a tag it is kept only if it is a worker's, since all would cost too much.
+  KeepingFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
+               WriteTag tag = {})
+      : replicas_(replicas), place_(place), result_(result), tag_(tag) {}
   KeepingFence(const KeepingFence&) = delete;
   KeepingFence& operator=(const KeepingFence&) = delete;
   virtual ~KeepingFence() = default;
@@ -41,20 +42,26 @@ class KeepingFence : public engine::Fence {
     work_ = transaction.queue_work();
     start_ = result_.size();
   }
-  [[nodiscard]] Result<> Pass() override { return {}; }
+  [[nodiscard]] Signal* Obstacle() override { return place_.Obstacle(); }
   void OnLogging() override;
-  [[nodiscard]] std::optional<Late> late() const override;
-  [[nodiscard]] std::uint64_t request() const override { return tag_.request; }
+  void OnOrdered() override { place_.Leave(); }
+  void OnStay(Instant since) override { stayed_ = since; }
+  [[nodiscard]] const std::optional<Instant>& stayed() const { return stayed_; }
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
+
+ protected:
+  // It has waited, and would take something for nobody if its client has gone meanwhile.
+  [[nodiscard]] bool MustHaveClient() const {
+    return work_->needs_client && (stayed_ || place_.late());
+  }
 
  private:
   [[nodiscard]] virtual bool from_worker() const { return false; }
 
   replication::Replicas& replicas_;
-  DbId db_;
+  WriteOrder::Place& place_;
   const std::string& result_;
-  Uptime sent_;
-  std::uint64_t writes_before_ = 0;
+  std::optional<Instant> stayed_;
   WriteTag tag_;
   std::size_t start_ = 0;
   const engine::QueueWork* work_ = nullptr;
@@ -64,11 +71,11 @@ class KeepingFence : public engine::Fence {
 class LocalFence final : public KeepingFence {
  public:
   // `caller` may be null.
-  LocalFence(replication::Replicas& replicas, DbId db, const std::string& result, Uptime sent,
+  LocalFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
              redis::Caller* caller)
-      : KeepingFence(replicas, db, result, sent), caller_(caller) {}
+      : KeepingFence(replicas, place, result), caller_(caller) {}
 
-  Task<Result<>> LookForClient() override;
+  [[nodiscard]] Result<> Pass() override;
 
  private:
   [[nodiscard]] bool from_worker() const override {
@@ -81,10 +88,10 @@ class LocalFence final : public KeepingFence {
 class OutcomeFinder {
  public:
   // A write that this host forwards, for as long as it waits for the outcome.
-  class Sent {
+  class Sent : public internal::Linked {
    public:
-    // `caller`, which may be null, has waited for it since `started`.
-    Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime started);
+    // `caller` may be null.
+    Sent(OutcomeFinder& finder, redis::Caller* caller);
     Sent(const Sent&) = delete;
     Sent& operator=(const Sent&) = delete;
     ~Sent() { finder_.sent_.erase(tag_.request); }
@@ -94,18 +101,15 @@ class OutcomeFinder {
     [[nodiscard]] Uptime stand_by_until() const { return stand_by_until_; }
     // The primary was told not to log it, since its client may have given up.
     [[nodiscard]] bool withdrawn() const { return withdrawn_; }
-    // Just before a write that may be slow is sent. The primary then notes the keys of those that
-    // pass it, and asks about its client again only if they meet its own.
-    void Announce(rpc::Channel& channel, DbId db) const;
 
    private:
     friend class OutcomeFinder;
 
-    void OnArrived(WriteTag tag);
+    // Returns whether its client may have gone.
+    [[nodiscard]] bool OnCalledBack(WriteTag tag);
 
     OutcomeFinder& finder_;
     redis::Caller* caller_;
-    Uptime started_;
     Uptime left_;
     WriteTag tag_;
     Uptime stand_by_until_{};
@@ -120,11 +124,13 @@ class OutcomeFinder {
   Task<Outcome> Ask(NodeName host, DbId db, WriteTag tag);
 
  private:
+  [[nodiscard]] StillWaiting::Reply Answer(const StillWaiting& call);
   Task<Result<Outcome>> FindHere(DbId db, WriteTag tag);
 
   replication::Replicas& replicas_;
   CallBacks& call_backs_;
   boost::unordered_flat_map<std::uint64_t, Sent*> sent_;
+  internal::LinkedList<Sent> tries_;  // Of blocking commands, once they have arrived.
 };
 
 }  // namespace neap::host

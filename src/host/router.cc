@@ -10,7 +10,6 @@
 #include "redis/pending_batch.h"
 #include "redis/queue_work.h"
 #include "replication/timing.h"
-#include "rpc/pieces.h"
 
 namespace neap::host {
 namespace {
@@ -22,8 +21,6 @@ constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow
 constexpr Duration kElectionWait = 250ms;
 constexpr Duration kSuccessorPause = replication::kTick / 2;
 constexpr Duration kLastLook = 500ms;
-// Over a link with a longer round trip, a needless second call back would slow the whole database.
-constexpr Duration kSlowTrip = 20ms;
 
 // Batches above the first size take turns, so that a tenant has about the second on a link.
 constexpr std::size_t kLargeBatchBytes = 256 * kKiB;
@@ -86,6 +83,10 @@ Uptime DeadlineOf(const redis::Batch& batch, const redis::Caller* caller, Uptime
   return started + (patient ? replication::KeptResults::kLife : kRequestLimit);
 }
 
+Uptime WaitingSince(const redis::Batch& batch, redis::Caller* caller, Uptime started) {
+  return batch.writes && caller != nullptr ? caller->waiting_since() : started;
+}
+
 // Over half, so that two requests which have shared the loop are both told to try again.
 constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
 
@@ -106,11 +107,6 @@ Failure DiedWithScript(const NodeName& host) {
 
 Failure Stalled(const NodeName& host) {
   return Fail(ErrorKind::kUnavailable, "the way to {} stalled", host);
-}
-
-Task<Result<>> TooLate() {
-  Rare<"host: a batch that waited for its primary goes back to its client's host">();
-  co_return Fail(ErrorKind::kUnavailable, "its primary was not ready");
 }
 
 }  // namespace
@@ -170,11 +166,13 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   }
   if (replicas_.PrimaryOf(forward.id) == nullptr) co_return Forwarded{TurnAway(forward.id).value()};
   std::string out;
+  std::optional<WriteOrder::Place> place;
   std::optional<ForwardFence> fence;
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
-    fence.emplace(replicas_, call_backs_, forward.id, channel, *forward.heard,
-                  *forward.heard + forward.began, forward.window.value_or(replication::kLease),
+    place.emplace(write_order_, forward.id, forward.batch, *forward.heard + forward.began);
+    fence.emplace(replicas_, call_backs_, *place, channel, *forward.heard,
+                  forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);
   }
   // The batch is here already, so it can't wait for memory. Its sender has claimed its own.
@@ -302,20 +300,16 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
   io::Patience patience(context_.runtime, 1ms, 50ms);
   std::string obstacle;
   bool redirected = false;
-  bool was_late = false;
   for (std::size_t misses = 0;;) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr) route->Learn(replica->record());
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (caller != nullptr) {
-      // Or it may have waited unread, while this machine was paused with its clocks.
+      // It may have waited unread, while this machine was paused with its clocks.
       const auto leapt = [&](const auto& link) {
         return link.second->leapt() >= started - redis::kHeldUp;
       };
-      if (redirected && (context_.runtime.Now() - started >= redis::kHeldUp ||
-                         std::ranges::any_of(context_.links.all(), leapt))) {
-        caller->OnHeldUp();
-      }
+      if (redirected && std::ranges::any_of(context_.links.all(), leapt)) caller->OnLostTime();
       if (batch.writes || (redirected && context_.runtime.Now() - started >= kRequestLimit)) {
         NEAP_CO_TRY(caller->CheckPresent());
       }
@@ -326,11 +320,6 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     Attempt attempt = co_await (
         host == context_.self ? RunHere(tenant, batch, out, started, caller)
                               : RunAt(host, tenant, batch, out, !redirected, started, caller));
-    if (caller != nullptr && context_.runtime.Now() - started >= redis::kHeldUp &&
-        (attempt ? attempt->has_value()
-                 : LackedPrimary(attempt.error(), context_.runtime.Now() - started))) {
-      caller->OnHeldUp();
-    }
     // One try may take all of the time, as at a primary whose backups have erased the database.
     if (!attempt && attempt.error().kind == ErrorKind::kUnavailable &&
         LackedPrimary(attempt.error(), context_.runtime.Now() - started)) {
@@ -343,13 +332,12 @@ Task<Result<>> Router::Run(const Tenant& tenant, const redis::Batch& batch, std:
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
     redirected = true;
-    if (redirect->only_late() && !std::exchange(was_late, true)) continue;
 
     // A replica's own account says more than that a host cannot be reached.
-    if (!redirect->obstacle.empty() && (redirect->record || obstacle.empty())) {
+    if (!redirect->obstacle.empty() && (!redirect->record.empty() || obstacle.empty())) {
       obstacle = std::move(redirect->obstacle);
     }
-    const bool told = redirect->record && route->Learn(*redirect->record);
+    const bool told = !redirect->record.empty() && route->Learn(redirect->record.front());
     if (told || route->record.config.epoch > epoch) {
       misses = 0;
       continue;
@@ -396,10 +384,12 @@ bool Router::JustDialled(const NodeName& host) const {
 Task<Router::Attempt> Router::RunHere(const Tenant& tenant, const redis::Batch& batch,
                                       std::string& out, Uptime started, redis::Caller* caller) {
   tenancy::Tab tab(tenant.share());
-  LocalFence fence(replicas_, tenant.id(), out, started, caller);
+  WriteOrder::Place place(write_order_, tenant.id(), batch, WaitingSince(batch, caller, started));
+  LocalFence fence(replicas_, place, out, caller);
   const std::uint64_t epoch = tenant.route()->record.config.epoch;
   Attempt attempt =
       co_await RunHere(tenant.id(), batch, out, tab, &fence, nullptr, /*forwarded=*/false);
+  place.Leave();
   if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
     co_await Recover(*tenant.route(), epoch, fence.tag(), DeadlineOf(batch, caller, started),
                      attempt, out);
@@ -448,15 +438,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
   }
   for (redis::Culprit culprit; replication::Primary* const primary = replicas_.PrimaryOf(id);) {
     const std::size_t start = out.size();
-    const Uptime late_at =
-        primary->serving() ? Uptime::max() : context_.runtime.Now() + redis::kHeldUp;
-    std::optional<bool> late;
     const auto body = [&](engine::Transaction& transaction) {
-      if (!late) late = late_at != Uptime::max() && context_.runtime.Now() >= late_at;
-      if (*late) return TooLate();
       out.resize(start);
       if (fence != nullptr) fence->OnRun(transaction);
-      return redis::Execute(batch, transaction, out, {&sandboxes_, id, &culprit});
+      return redis::Execute(
+          batch, transaction, out,
+          {&sandboxes_, id, &culprit, fence != nullptr ? fence->stayed() : std::nullopt});
     };
     const engine::Intent intent{.writes = batch.writes,
                                 .grows = batch.grows,
@@ -476,7 +463,6 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);
-    if (late == true) co_return Redirect{};
     if (served) break;
     // A step that ran out of time or memory has logged nothing, and the others may still work.
     const ErrorKind kind = served.error().kind;
@@ -493,7 +479,7 @@ Router::Attempt Router::TurnAway(DbId id) {
   replication::Replica* const replica = replicas_.Find(id);
   if (replica == nullptr) return Redirect{fmt::format("{} has no replica of it", context_.self)};
   replica->OnAsked();
-  return Redirect{replica->Obstacle(), replica->record()};
+  return Redirect{replica->Obstacle(), {replica->record()}};
 }
 
 Task<Router::Attempt> Router::RunAt(NodeName host, const Tenant& tenant, const redis::Batch& batch,
@@ -544,15 +530,11 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   if (batch.writes) link->Renew(sent);
   std::optional<OutcomeFinder::Sent> write;
-  const std::uint64_t request =
-      batch.writes ? write.emplace(outcomes_, caller, started).tag().request : 0;
-  if (write && (batch.commands.size() > rpc::kPieceBytes || link->Trip(sent) > kSlowTrip)) {
-    write->Announce(*channel, tenant.id());
-  }
+  const std::uint64_t request = batch.writes ? write.emplace(outcomes_, caller).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
       channel->Call(Forward{tenant.id(), batch, link->answered(), window, request,
-                            batch.writes ? started - last_pong : 0us},
+                            batch.writes ? WaitingSince(batch, caller, started) - last_pong : 0us},
                     kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
@@ -595,7 +577,6 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   }
   if (reply && channel->closed() && batch.writes && caller != nullptr) {
     Rare<"host: a forwarded write outlasted its link">();
-    caller->OnHeldUp();
     // Only an answer would show whether such a client has gone.
     if (reply->redirect && caller->backlogged()) co_return Stalled(host);
   }

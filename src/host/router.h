@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "catalog/password.h"
 #include "host/call_backs.h"
@@ -54,12 +55,10 @@ class Router final : public redis::Backend {
 
   // From a host that is not the primary. Nothing was logged.
   struct Redirect {
-    // It is the primary after all, but kept the batch waiting for so long that its client may have
-    // gone.
-    [[nodiscard]] bool only_late() const { return obstacle.empty() && !record; }
-
     std::string obstacle;
-    std::optional<catalog::Database> record;
+    // One or none. An optional has the same encoding, but would keep room for the record several
+    // times over in each request that is in flight.
+    std::vector<catalog::Database> record;
   };
   struct Forwarded {
     static constexpr bool kMayBeOvertaken = true;
@@ -116,6 +115,7 @@ class Router final : public redis::Backend {
   catalog::PasswordChecker passwords_;
   tenancy::Shares& shares_;
   CallBacks& call_backs_;
+  WriteOrder write_order_{context_.runtime};
   OutcomeFinder outcomes_{replicas_, call_backs_};
   tenancy::Rations rations_;
   // Each forwarded batch has a copy, until its reply has left.

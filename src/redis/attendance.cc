@@ -8,9 +8,8 @@
 namespace neap::redis {
 namespace {
 
-constexpr Duration kPulse = kStall / 4;
-// What is read this soon after a wait may have lain in the kernel all through it. And a client
-// whose end is queued behind much input shows that it has gone only once it is sent a reply.
+constexpr Duration kPulse = kHeldUp / 4;
+// What is read this soon after a stall may have lain in the kernel all through it.
 constexpr Duration kBacklog = 1s;
 // It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
 constexpr Duration kEchoPause = 20ms;
@@ -24,7 +23,7 @@ Uptime Stalls::Ended() {
   // A paused machine's time since boot may stand still.
   const Duration gap =
       std::max(now - std::exchange(awake_, now), wall - std::exchange(awake_by_wall_, wall));
-  if (gap >= kStall) ended_ = now;
+  if (gap >= kHeldUp) ended_ = now;
   return ended_;
 }
 
@@ -33,29 +32,70 @@ void Stalls::Pulse() {
   pulse_.Set(kPulse, [this] { Pulse(); });
 }
 
-Result<> Attendance::CheckPresent() {
-  if (!gone_ && std::max(held_up_, stalls_.Ended()) + kBacklog <= seen_) return {};
-  return Verify();
+void Attendance::OnIdle() {
+  if (!idle_since_) idle_since_ = runtime_.Now();
 }
 
-bool Attendance::doubtful() const { return !gone_ && answered_slowly_ + kBacklog > seen_; }
+void Attendance::OnInput(Uptime read_at, bool first) {
+  last_input_ = read_at;
+  const Duration idle =
+      read_at - std::min(std::exchange(idle_since_, {}).value_or(read_at), read_at);
+  since_ += idle;
+  next_since_ += idle;
+  if (!std::exchange(was_paused_, paused_) && first) next_since_ = read_at;
+}
+
+void Attendance::OnPause(bool paused) {
+  paused_ = paused;
+  was_paused_ = was_paused_ || paused;
+}
+
+// One that only stops sending does so with its last request. Of a later end, earlier replies say
+// nothing.
+void Attendance::OnEnd() {
+  ended_ = true;
+  if (runtime_.Now() - last_input_ >= kHeldUp) replied_ = Uptime::min();
+}
+
+Uptime Attendance::waiting_since() {
+  lost_time_ = std::max(lost_time_, stalls_.Ended());
+  return since_ < lost_time_ + kBacklog ? std::min(since_, lost_time_ - kHeldUp) : since_;
+}
+
+bool Attendance::late() {
+  const Uptime since = waiting_since();
+  return runtime_.Now() - since >= kHeldUp;
+}
+
+bool Attendance::MayHaveGone() {
+  if (gone_) return true;
+  if (!late() || !stream_.hung_up()) return false;
+  return stream_.broken() || replied_ < std::max(lost_time_, runtime_.Now() - kHeldUp);
+}
+
+Result<> Attendance::CheckPresent() {
+  gone_ = MayHaveGone();
+  return Presence();
+}
+
+bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && stream_.hung_up(); }
 
 Task<> Attendance::AwaitEcho() {
-  if (!stream_.hung_up()) {
-    seen_ = runtime_.Now();
-    co_return;
-  }
+  if (MayHaveGone()) co_return;  // There was no reply to send.
   const Uptime deadline = runtime_.Now() + kEchoLimit;
   do {
     co_await io::Sleep(runtime_, kEchoPause);
   } while (!stream_.broken() && stream_.untaken_bytes() > 0 && runtime_.Now() < deadline);
-  gone_ = stream_.broken();
-  answered_slowly_ = Uptime::min();
+  echoed_ = true;
+  OnReply();
 }
 
 Result<> Attendance::Verify() {
   gone_ = gone_ || stream_.hung_up();
-  seen_ = runtime_.Now();
+  return Presence();
+}
+
+Result<> Attendance::Presence() const {
   if (!gone_) return {};
   Rare<"redis: a write is dropped because its client has gone">();
   return Fail(ErrorKind::kUnavailable, "the client stopped sending while its command had to wait");

@@ -1,10 +1,11 @@
-// redis/attendance.h: keeps a write from being run long after its client has given up on it.
+// redis/attendance.h: how long a client has waited, and whether it has given up meanwhile.
 //
-// By then the client may have written something newer, or a pop would take a job for nobody. But a
-// client that has closed its connection looks like one that has only stopped sending, and waits
-// for its replies. So its end counts only if it was kept waiting: by a host that stood still, or
-// for want of a primary. After any other long wait, which may be its own doing, a reply tells: a
-// closed connection answers it with a reset.
+// A request's age runs from when it was read, or reading was paused, or the loop stood still. Only
+// time spent waiting for the client's own bytes is left out, so no other wait need report itself.
+//
+// A client that has closed its connection looks like one that has only stopped sending, and waits
+// for its replies. So its end counts only once its request is late. Even then a reply tells them
+// apart, since a closed connection answers it with a reset. See host/write_order.h.
 #pragma once
 
 #include "io/network.h"
@@ -37,31 +38,53 @@ class Attendance final : public Caller {
   Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
       : runtime_(runtime), stalls_(stalls), stream_(stream) {}
 
-  // Input has come while none was waiting.
-  void OnFreshInput() { seen_ = runtime_.Now(); }
-  void OnHeldUp() override { held_up_ = runtime_.Now(); }
-  [[nodiscard]] Result<> CheckPresent() override;
-  [[nodiscard]] bool backlogged() const override { return backlogged_; }
-  void set_backlogged(bool backlogged) { backlogged_ = backlogged; }
-  [[nodiscard]] bool is_worker() const override { return worker_; }
+  // It has answered all that it can, and waits for input.
+  void OnIdle();
+  // `first` if the parser has looked at all earlier input.
+  void OnInput(Uptime read_at, bool first);
+  // All that came before that input has been answered.
+  void OnCaughtUp() { since_ = next_since_; }
+  void OnPause(bool paused);
+  void OnEnd();
+  // A reply has been sent, or the client has taken some of one.
+  void OnReply() { replied_ = runtime_.Now(); }
   void OnWaitForJob() { worker_ = true; }
-  // A batch has been answered, but took long. While doubtful(), send the replies so far before a
-  // write, and then await their echo.
-  void OnSlowAnswer() { answered_slowly_ = runtime_.Now(); }
-  [[nodiscard]] bool doubtful() const;
+  void set_blocking(bool blocking) { blocking_ = blocking; }
+
+  [[nodiscard]] Uptime waiting_since() override;
+  void OnLostTime() override { lost_time_ = runtime_.Now(); }
+  [[nodiscard]] bool MayHaveGone() override;
+  [[nodiscard]] Result<> CheckPresent() override;
+  [[nodiscard]] bool blocking() const override { return blocking_; }
+  [[nodiscard]] bool ended() const override { return ended_ || (paused_ && stream_.hung_up()); }
+  [[nodiscard]] bool backlogged() const override { return paused_; }
+  [[nodiscard]] bool is_worker() const override { return worker_; }
+
+  // While doubtful(), send the replies so far before a write, and then await their echo.
+  [[nodiscard]] bool doubtful();
   Task<> AwaitEcho();
-  // The same for a client that has been waiting by its own wish, and so was surely kept waiting.
+  // As CheckPresent, for a client that waits by its own wish. Any end counts.
   [[nodiscard]] Result<> Verify();
 
  private:
+  [[nodiscard]] bool late();
+  [[nodiscard]] Result<> Presence() const;
+
   io::Runtime& runtime_;
   Stalls& stalls_;
   const io::Stream& stream_;
-  Uptime seen_ = runtime_.Now();
-  Uptime held_up_ = Uptime::min();
-  Uptime answered_slowly_ = Uptime::min();
+  Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
+  Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
+  Uptime last_input_ = since_;
+  std::optional<Uptime> idle_since_;
+  Uptime lost_time_ = Uptime::min();
+  Uptime replied_ = Uptime::min();
+  bool paused_ = false;
+  bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.
+  bool ended_ = false;
+  bool echoed_ = false;
   bool gone_ = false;
-  bool backlogged_ = false;
+  bool blocking_ = false;
   bool worker_ = false;
 };
 

@@ -51,6 +51,7 @@ struct Venue {
   script::Sandboxes* sandboxes = nullptr;
   DbId db{};
   Culprit* culprit = nullptr;
+  std::optional<Instant> stayed;  // It stands for Header::resumed: see engine::Fence::OnStay.
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
@@ -61,13 +62,30 @@ Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std
 // Whether any of its steps runs a tenant's own code.
 [[nodiscard]] bool HasScript(const Batch& batch);
 
-// The client that a batch is run for.
+// The keys that a batch may write, by hashes of their names, in whichever family. A blocked
+// client's later tries have none, since its first has fixed its place in the order.
+struct WrittenKeys {
+  std::vector<std::uint64_t> hashes;
+  bool any = false;     // It doesn't name them, or has too many.
+  bool script = false;  // It may also use keys that it has not declared.
+};
+[[nodiscard]] WrittenKeys KeysOf(const Batch& batch);
+
+// The client that a batch is run for. See redis/attendance.h.
 class Caller {
  public:
-  // It has been kept waiting for so long that it may have given up.
-  virtual void OnHeldUp() = 0;
-  // Ask before each try at a write. It fails if the client has given up.
+  // It may have been waiting since then. The batch is *late* from kHeldUp after that.
+  [[nodiscard]] virtual Uptime waiting_since() = 0;
+  // Its input may have waited for longer than this machine's clocks show.
+  virtual void OnLostTime() = 0;
+  // Whether the batch is late, and the client may have closed its connection.
+  [[nodiscard]] virtual bool MayHaveGone() = 0;
+  // Fails if so, and ever after.
   [[nodiscard]] virtual Result<> CheckPresent() = 0;
+  // The batch is a try of a command that may block.
+  [[nodiscard]] virtual bool blocking() const = 0;
+  // It has closed its connection or stopped sending, as far as has been noticed.
+  [[nodiscard]] virtual bool ended() const = 0;
   // Its input is not being read, so its end might not show.
   [[nodiscard]] virtual bool backlogged() const = 0;
   // It has waited for one of Celery's or RQ's queues.

@@ -53,10 +53,15 @@ Task<Result<>> AwaitHangUp(Session& session) {
 // One command's wait, from its first try to its answer. It owns the client's place on the primary.
 class Wait {
  public:
-  explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {}
+  explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {
+    session.pipe.attendance().set_blocking(true);
+  }
   Wait(const Wait&) = delete;
   Wait& operator=(const Wait&) = delete;
-  ~Wait() { session_.waiting_bytes = 0; }
+  ~Wait() {
+    session_.waiting_bytes = 0;
+    session_.pipe.attendance().set_blocking(false);
+  }
 
   Task<> Answer(Access access, Args args);
   // Needed unless a try gave the answer, for that gives the place up by itself.

@@ -64,8 +64,9 @@ std::size_t Connection::appetite_bytes() const {
 }
 
 void Connection::OnData(std::string_view bytes) {
-  if (stream_->TakeHeldUp()) attendance_.OnHeldUp();
-  if (awaiting_input_ && parser_.empty()) attendance_.OnFreshInput();
+  if (stream_->TakeHeldUp()) attendance_.OnLostTime();
+  attendance_.OnInput(stream_->TakeReadAt().value_or(commons_.runtime.Now()),
+                      /*first=*/parser_.fed_bytes() == 0);
   const bool was_roomy = roomy();
   parser_.Feed(bytes);
   // All of a turn's reads come before any is parsed, so a crowd of connections must be stopped
@@ -79,6 +80,7 @@ void Connection::OnData(std::string_view bytes) {
 
 void Connection::OnClosed(const Error& /*why*/) {
   input_ended_ = true;
+  attendance_.OnEnd();
   Wake();
 }
 
@@ -92,6 +94,9 @@ Task<> Connection::Serve() {
       co_await pace.Rest();
     }
     const std::size_t fed_bytes = parser_.fed_bytes();
+    if (fed_bytes > 0 && fed_bytes == parser_.unparsed_bytes() && !session_.has_batch()) {
+      attendance_.OnCaughtUp();
+    }
     const Status status = parser_.Next(session_.tenant != nullptr);
     pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
     if (status == Status::kRequest) ++commons_.counters.commands, ++commands_;
@@ -156,6 +161,7 @@ Task<> Connection::AwaitInput() {
     SetPaused(false);
     OfferToDesks();
     awaiting_input_ = true;
+    attendance_.OnIdle();
     co_await session_.wake.Wait();
     awaiting_input_ = false;
   }
@@ -245,6 +251,7 @@ Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
     // A slow reader can take a long while to make room for more in the kernel's buffer.
     if (const std::size_t untaken = stream_->untaken_bytes(); untaken < least) {
       least = untaken;
+      attendance_.OnReply();
       deadline = runtime.Now() + kReadPatience;
     } else if (runtime.Now() >= deadline) {
       Rare<"redis: a client that stopped reading is disconnected">();
@@ -285,6 +292,7 @@ void Connection::Flush() {
     const Written write{out.size(), out.capacity()};
     stream_->Write(session_.out.Share());
     session_.out.Reset();
+    attendance_.OnReply();
     // A client that has gone may have left thousands of large reads. Small commands are finished.
     if (write.size_bytes >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;
     if (stream_->unsent_bytes() > 0) {
@@ -308,7 +316,7 @@ void Connection::Flush() {
 
 void Connection::SetPaused(bool paused) {
   if (std::exchange(paused_, paused) != paused) stream_->PauseReceiving(paused);
-  attendance_.set_backlogged(paused);
+  attendance_.OnPause(paused);
 }
 
 void Connection::TimeLogin() {

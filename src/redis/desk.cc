@@ -38,6 +38,7 @@ std::size_t Desk::Client::appetite_bytes() const {
 }
 
 void Desk::Client::OnData(std::string_view bytes) {
+  if (input.empty()) read_at = desk.runtime_.Now();
   input.append(bytes);
   desk.OnInput(*this);
 }
@@ -89,7 +90,7 @@ void Desk::On(Output& note) { Write(*clients_.at(note.id), std::move(note.bytes)
 void Desk::On(Recall& note) {
   const std::unique_ptr<Client> client = Remove(note.id);
   client->stream->Detach();
-  outbox_.Add(Return{note.id, std::move(client->stream), std::move(client->input),
+  outbox_.Add(Return{note.id, std::move(client->stream), std::move(client->input), client->read_at,
                      std::move(client->closed)});
 }
 
@@ -270,7 +271,7 @@ void Desk::PassOn(Client& client, std::size_t bytes) {
   client.unlink();
   client.pass.reset();
   client.passed_on_bytes += bytes;
-  outbox_.Add(Input{client.id, client.input.substr(0, bytes)});
+  outbox_.Add(Input{client.id, client.input.substr(0, bytes), client.read_at});
   client.withholding = !client.input.erase(0, bytes).empty();
 }
 

@@ -45,6 +45,7 @@ class Desk {
     std::unique_ptr<io::Stream> stream;
     std::optional<Pass> pass;
     std::string input;
+    Uptime read_at;              // Of its first byte, at the earliest.
     std::optional<Answer> held;  // Until the loop's verdict.
     std::uint64_t passed_on_bytes = 0;
     std::uint64_t heard_bytes = 0;

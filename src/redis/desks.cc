@@ -102,7 +102,7 @@ Lendable* Desks::Find(LoanId id) const {
 // ---- Notes from the desks. The loop may have closed the connection meanwhile.
 
 void Desks::On(Post& /*post*/, Input& note) {
-  if (Lendable* const connection = Find(note.id)) connection->OnInput(note.bytes);
+  if (Lendable* const connection = Find(note.id)) connection->OnInput(note);
 }
 
 void Desks::On(Post& /*post*/, AskForRecall& note) {
@@ -204,7 +204,7 @@ void Desks::RecallSome() {
 
   std::vector<std::size_t> kept(posts_.size());
   for (const auto& [id, connection] : loans_) {
-    if (period_ - posts_[connection->desk_].asked_in.value_or(period_) >= kStall / kPeriod) {
+    if (period_ - posts_[connection->desk_].asked_in.value_or(period_) >= kHeldUp / kPeriod) {
       connection->held_up_ = true;
     }
     if (!connection->at_desk()) continue;

@@ -83,7 +83,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
   Meter& meter = call.meter;
   Meter::Loan arguments(meter);
   call.may_wait = header.may_wait;
-  call.resumed = header.resumed;
+  call.resumed = call.venue.stayed ? call.venue.stayed : header.resumed;
   call.looked = header.looked;
   Culprit* const culprit = header.block_steps ? nullptr : call.venue.culprit;
   call.reply_limit = call.reply.position() + std::min(header.room_bytes, kMaxMessageBytes);

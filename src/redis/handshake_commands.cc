@@ -31,9 +31,7 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   Result<std::unique_ptr<Tenant>> tenant = Failure(Error{});
   std::string database;
   if (user.size() + password.size() <= kMaxRequestBytesBeforeLogin) {
-    const Uptime began = commons.runtime.Now();
     tenant = co_await FindTenant(commons.backend, user, password, database);
-    if (commons.runtime.Now() - began >= kStall) session.pipe.attendance().OnHeldUp();
   }
   if (!tenant && tenant.error().kind == ErrorKind::kInvalid) {
     ++commons.counters.failed_logins;

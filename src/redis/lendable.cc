@@ -51,7 +51,10 @@ void Lendable::OnReturn(Return& note) {
   held_bytes_ = 0;
 
   if (stream_->unsent_bytes() == 0) OnDrained();
-  if (!note.input.empty()) OnData(note.input);
+  if (!note.input.empty()) {
+    read_at_ = note.read_at;
+    OnData(note.input);
+  }
   if (note.closed) OnClosed(*note.closed);
 }
 
@@ -65,9 +68,10 @@ void Lendable::PauseReceiving(bool paused) {
   if (stream_) stream_->PauseReceiving(paused);
 }
 
-void Lendable::OnInput(std::string_view bytes) {
-  heard_bytes_ += bytes.size();
-  OnData(bytes);
+void Lendable::OnInput(const Input& note) {
+  heard_bytes_ += note.bytes.size();
+  read_at_ = note.read_at;
+  OnData(note.bytes);
 }
 
 void Lendable::OnData(std::string_view bytes) {

@@ -38,6 +38,8 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
 
   // Whether its desk has been stuck since this was last asked, so that its input may be old.
   [[nodiscard]] bool TakeHeldUp() { return std::exchange(held_up_, false); }
+  // During Receiver::OnData: when a desk read those bytes, if one did.
+  [[nodiscard]] std::optional<Uptime> TakeReadAt() { return std::exchange(read_at_, {}); }
 
  private:
   friend class Desks;
@@ -49,7 +51,7 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   void OnClosed(const Error& why) override { receiver_->OnClosed(why); }
 
   [[nodiscard]] bool at_desk() const { return !stream_ && !recalled_; }
-  void OnInput(std::string_view bytes);
+  void OnInput(const Input& note);
   void Recall();
   void OnReturn(Return& note);
 
@@ -73,6 +75,7 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   std::uint64_t heard_bytes_ = 0;
   bool recalled_ = false;
   bool held_up_ = false;
+  std::optional<Uptime> read_at_;
   std::vector<Bytes> held_;  // Written since it was recalled.
   std::size_t held_bytes_ = 0;
 };

@@ -29,9 +29,8 @@ inline constexpr Duration kLoginTime = 60s;
 inline constexpr Duration kRevocationTime = 5s;
 // They are checked this often for that, and for clients that have gone.
 inline constexpr Duration kPatrolPause = 1s;
-// Clients may have given up on a host that stood still for this long, or on a request that has
-// waited for a primary for the second, which is longer than a move takes. See redis/attendance.h.
-inline constexpr Duration kStall = 1s;
+// A client may have given up on a request that is this old, which is longer than a move takes. See
+// redis/attendance.h.
 inline constexpr Duration kHeldUp = 500ms;
 
 inline constexpr std::size_t kMaxNameBytes = 256;  // Of a client.

@@ -75,6 +75,7 @@ using ToDesk = std::variant<Lend, Invite, Output, Recall, Close, AskForReport, V
 struct Input {
   LoanId id = 0;
   std::string bytes;
+  Uptime read_at;  // Of the first of them, at the earliest.
 };
 // Its client has gone, or is not reading.
 struct AskForRecall {
@@ -84,6 +85,7 @@ struct Return {
   LoanId id = 0;
   std::unique_ptr<io::Stream> stream;  // Detached.
   std::string input;
+  Uptime read_at;               // As in Input.
   std::optional<Error> closed;  // If the stream has said so.
 };
 // The desk holds answers for these, from one visit. See Backend::Confirm.

@@ -1,6 +1,9 @@
 #include "redis/precedence.h"
 
+#include "base/checksum.h"
+#include "base/codec.h"
 #include "base/rare.h"
+#include "redis/limits.h"
 
 namespace neap::redis {
 namespace {
@@ -74,6 +77,35 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
     if (!co_await GiveWayAtKeys(call, signature, *family, use)) co_return false;
   }
   co_return true;
+}
+
+WrittenKeys KeysOf(const Batch& batch) {
+  constexpr std::size_t kMostKeys = 2 * kTurnCommands;
+  WrittenKeys keys;
+  Decoder decoder(batch.commands);
+  if (decoder.Take<Header>().resumed) return keys;
+  Step step;
+  for (std::size_t steps = 0; !decoder.rest().empty(); ++steps) {
+    decoder.Get(step);
+    if (decoder.failed() || step.args.empty() || steps == kMostKeys) return {.any = true};
+    const DataCommand* const command = DataCommands().Find(step.args[0]);
+    if (command == nullptr || command->signature.access <= Access::kRead) continue;
+    const Signature& signature = command->signature;
+    if (!signature.Accepts(step.args) || IsAmong(kSweeping, signature)) return {.any = true};
+    KeyPositions at = PossibleKeys(signature);
+    if (signature.name.starts_with("eval")) {
+      const std::int64_t declared = ParseInteger(step.args[2]).value_or(0);
+      if (declared <= 0 || declared > std::ssize(step.args) - 3) return {.any = true};
+      at = {3, static_cast<int>(2 + declared), 1};
+      keys.script = true;
+    }
+    const std::size_t end = (at.last < 0 ? step.args.size() : 0) + at.last + 1;
+    for (std::size_t i = at.first; i < end; i += at.step) {
+      if (keys.hashes.size() == kMostKeys) return {.any = true};
+      keys.hashes.push_back(Checksum(step.args[i].substr(0, kKiB), step.args[i].size()));
+    }
+  }
+  return keys;
 }
 
 void NoteForBlocked(Call& call, const Signature& signature) {

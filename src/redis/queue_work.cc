@@ -83,6 +83,13 @@ std::size_t PoppedBytes(const Call& call) {
   return std::max(reply_bytes, name_bytes + 1) - name_bytes;
 }
 
+// Of a command that has written. One that stores nothing and replies with data has taken that. A
+// script may do so in any way.
+bool NeedsClient(const Call& call, const Signature& signature) {
+  if (signature.access == Access::kGrow) return signature.name.starts_with("eval");
+  return call.reply.From(call.reply_start).find_first_of(":+-") != 0;
+}
+
 bool IsSetup(std::string_view name, Args args) {
   if (name == "script") return IsWord(args[1], "load");
   return name == "xgroup" && (IsWord(args[1], "create") || IsWord(args[1], "createconsumer"));
@@ -91,9 +98,11 @@ bool IsSetup(std::string_view name, Args args) {
 }  // namespace
 
 void NoteQueueWork(Call& call, const Signature& signature) {
-  if (signature.access < Access::kRestate) return;
+  if (signature.access < Access::kShrink) return;
   QueueWork* const work = call.transaction.queue_work();
   if (work == nullptr || call.transaction.written_bytes() == call.written_before) return;
+  work->needs_client = work->needs_client || NeedsClient(call, signature);
+  if (signature.access == Access::kShrink) return;
   work->pipelined = work->pipelined || call.may_be_left;
   const std::string_view name = signature.name;
   const std::string_view key = call.args.size() > 1 ? call.args[1] : "";

@@ -104,7 +104,6 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
   if (guess > replies.most_bytes() / 2 || !replies.TryHold(guess)) {
     header.room_bytes = kGuaranteedBytes / 2;
   }
-  const Uptime first_try = session.commons.runtime.Now();
   for (;; repeat = true) {
     ++session.commons.counters.batches;
     std::string& out = session.out.text();
@@ -122,8 +121,6 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
     Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
     session.found_no_room = !more;
     NEAP_CO_LET(header.room_bytes, std::move(more));
-    // The next try counts its age anew.
-    if (session.commons.runtime.Now() - first_try >= kHeldUp) session.pipe.attendance().OnHeldUp();
   }
 }
 
@@ -216,8 +213,7 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   }
   intake.reset();
   Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
-  times.Add(took);
-  if (took >= kHeldUp) pipe.attendance().OnSlowAnswer();
+  if (!header.may_wait) times.Add(took);  // It may have stayed at its primary to wait.
   if (footer) {
     for (Bookmark& bookmark : footer->bookmarks) {
       commons.cursors.Save(tenant->name(), std::move(bookmark), tenant->id());

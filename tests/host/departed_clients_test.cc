@@ -1,5 +1,5 @@
 // Clients that give up on a command and close their connections.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -40,6 +40,23 @@ class DepartedClients : public ::testing::Test {
     EXPECT_EQ(later.Receive(), "OK");
     world_.RunFor(5s);
     return later.Do({"GET", "k"});
+  }
+
+  void Pause(std::initializer_list<std::size_t> hosts) {
+    for (const std::size_t host : hosts) cluster_.machine(host).runtime().Pause();
+  }
+  void Resume(std::initializer_list<std::size_t> hosts) {
+    for (const std::size_t host : hosts) cluster_.machine(host).runtime().Resume();
+  }
+
+  // Just after a client has closed. The paused hosts resume once the newer write has been sent.
+  void ExpectNewerWriteStands(Tenant& later, std::initializer_list<std::size_t> paused) {
+    later.Send({"SET", "k", "newer"});
+    world_.RunFor(100ms);
+    Resume(paused);
+    EXPECT_EQ(later.Receive(), "OK");
+    world_.RunFor(5s);
+    EXPECT_EQ(later.Do({"GET", "k"}).substr(0, 8), "newer");
   }
 
   Task<> Repeat(std::size_t host, std::vector<std::string> command) {
@@ -217,16 +234,133 @@ TEST_F(DepartedClients, NorDoesOneWhoseCallBackIsAnsweredSlowly) {
 
 TEST_F(DepartedClients, NorDoesOneWhoseCloseIsBehindMuchInput) {
   ASSERT_EQ(AfterPassing(0, 0), "newer");
-  const std::string value = AfterPassing(0, 4000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "newer") << "bug 23.1", "bug 23.1");
+  EXPECT_EQ(AfterPassing(0, 4000), "newer");
+  EXPECT_EQ(AfterPassing(3, 4000), "newer");
 }
 
 TEST_F(DepartedClients, NorDoesOneThatIsForwardedBeforeFormat5) {
   for (std::size_t host = 0; host < 4; ++host)
     cluster_.machine(host).runtime().set_format(Format::kV4);
   ASSERT_EQ(AfterPassing(0, 0), "newer");
-  const std::string value = AfterPassing(3, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "newer") << "bug 23.1", "bug 23.1");
+  EXPECT_EQ(AfterPassing(3, 0), "newer");
+}
+
+// Bug 24.2.
+TEST_F(DepartedClients, NorDoesOneThatWaitedBehindBulkWrites) {
+  Tenant later(cluster_, laptop_, 0);
+  std::list<Tenant> loaders;
+  while (loaders.size() < 30) loaders.emplace_back(cluster_, laptop_, 0);
+  {
+    Tenant client(cluster_, laptop_, 0);
+    Pause({1, 2});
+    for (Tenant& loader : loaders) loader.Send({"SET", "bulk", std::string(200 * kKiB, 'v')});
+    world_.RunFor(100ms);
+    client.Send({"SET", "k", std::string(5000, 'o')});
+    world_.RunFor(550ms);
+  }
+  ExpectNewerWriteStands(later, {1, 2});
+}
+
+// Bug 24.3.
+TEST_F(DepartedClients, NorDoesOneBehindASlowCommandThatNeedsNoPrimary) {
+  Tenant later(cluster_, laptop_, 0);
+  {
+    Tenant client(cluster_, laptop_, 0);
+    Pause({3});
+    client.Send({"CLIENT", "LIST"});
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(600ms);
+  }
+  ExpectNewerWriteStands(later, {3});
+}
+
+// Bug 24.4. No step takes long, and the client closes at each point of the last two.
+TEST_F(DepartedClients, NorDoesOneAtTheEndOfASlowPipeline) {
+  Tenant later(cluster_, laptop_, 0);
+  cluster_.machine(3).network().conditions().latency = {100ms, 100ms};
+  for (Duration patience = 550ms; patience < 1100ms; patience += 50ms) {
+    SCOPED_TRACE(ToSeconds(patience));
+    {
+      Tenant client(cluster_, laptop_, 3);
+      for (int block = 0; block < 4; ++block) {
+        client.Send({"MULTI"});
+        client.Send({"INCR", "n"});
+        client.Send({"EXEC"});
+      }
+      client.Send({"SET", "k", "old"});
+      world_.RunFor(patience);
+    }
+    ExpectNewerWriteStands(later, {});
+  }
+}
+
+TEST_F(DepartedClients, NorDoesOneThatLayUnreadThroughAShortStall) {
+  Tenant later(cluster_, laptop_, 0);
+  {
+    Tenant client(cluster_, laptop_, 3);
+    Pause({3});
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(550ms);
+  }
+  ExpectNewerWriteStands(later, {3});
+}
+
+TEST_F(DepartedClients, NorDoesOneThatDoesNotNameTheKeyFirst) {
+  Tenant later(cluster_, laptop_, 0);
+  cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
+  const std::string set = "redis.call('SET', 'k', 'old')";
+  for (const auto& write : {std::vector<std::string>{"FLUSHDB"},
+                            {"DELRANGE", "a", "z"},
+                            {"DEL", "other", "k"},
+                            {"RENAME", "other", "k"},
+                            {"SORT", "none", "STORE", "k"},
+                            {"EVAL", set, "0"},
+                            {"EVAL", set, "1", "k"}}) {
+    SCOPED_TRACE(write[0]);
+    ASSERT_EQ(later.Do({"SET", "other", "old"}), "OK");
+    {
+      Tenant client(cluster_, laptop_, 3);
+      world_.RunFor(2s);
+      client.Send(write);
+      world_.RunFor(600ms);
+    }
+    ExpectNewerWriteStands(later, {});
+  }
+}
+
+// Bug 24.90. The key has a time to live, so each waits for the clocks.
+TEST_F(DepartedClients, NoKindOfSlowPopTakesAnElement) {
+  using Command = std::vector<std::string>;
+  const Command push{"RPUSH", "k", "a"};
+  const Command read{"XREADGROUP", "GROUP", "g", "c", "STREAMS", "k", ">"};
+  const std::vector<std::pair<Command, Command>> cases{
+      {push, {"BRPOP", "k", "0"}},
+      {push, {"BLMOVE", "k", "taken", "LEFT", "LEFT", "0"}},
+      {push, {"EVAL", "redis.call('RPOP', KEYS[1]) return 'a'", "1", "k"}},
+      {{"ZADD", "k", "1", "a"}, {"BZPOPMIN", "k", "0"}},
+      {{"SADD", "k", "a"}, {"SPOP", "k"}},
+      {{"SET", "k", "a"}, {"GETDEL", "k"}},
+      {{"XADD", "k", "1-1", "f", "a"}, read}};
+  Tenant later(cluster_, laptop_, 0);
+  for (const std::size_t host : {0, 3}) {
+    for (const auto& [fill, pop] : cases) {
+      SCOPED_TRACE(fmt::format("{} at host {}", pop[0], host));
+      later.Do({"DEL", "k"});
+      later.Do(fill);
+      if (pop == read) later.Do({"XGROUP", "CREATE", "k", "g", "0"});
+      ASSERT_EQ(later.Do({"EXPIRE", "k", "1000"}), "1");
+      {
+        Tenant client(cluster_, laptop_, host);
+        Pause({1, 2});
+        client.Send(pop);
+        world_.RunFor(600ms);
+      }
+      world_.RunFor(100ms);
+      Resume({1, 2});
+      world_.RunFor(3s);
+      EXPECT_THAT(later.Do(pop == read ? read : Command{"EXISTS", "k"}), testing::HasSubstr("1"));
+    }
+  }
 }
 
 TEST_F(DepartedClients, ASlowWriteDoesNotUndoADeleteByPattern) {
@@ -254,9 +388,7 @@ TEST_F(DepartedClients, ThoseOfASlowHostThatShareAKeyHoldUpNobodyElse) {
 TEST_F(DepartedClients, NorIfAClientOfThePrimarySharesItToo) {
   Scope producer;
   producer.Spawn(Repeat(0, {"RPUSH", "jobs", "job"}));
-  const Duration took = WriteBesideFarClients({"LPOP", "jobs"});
-  EXPECT_LT(took, 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 40ms) << "bug 23.70", "bug 23.70");
+  EXPECT_LT(WriteBesideFarClients({"LPOP", "jobs"}), 40ms);
 }
 
 TEST_F(DepartedClients, OneThatStaysIsServedOverASlowLinkThoughItsKeyIsBusy) {

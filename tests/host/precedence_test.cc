@@ -328,6 +328,34 @@ TEST_F(Precedence, AConsumerIsToldThatItsGroupHasGone) {
             "-NOGROUP the consumer group this client was blocked on no longer exists");
 }
 
+// Bug 24.20.
+TEST_F(Precedence, AConsumerOfAStreamThatARangeDeleteRemovesTakesNothingOfTheNext) {
+  for (const Command& removal : {Command{"FLUSHDB"}, {"FLUSHALL"}, {"DELRANGE", "r", "t"}}) {
+    Tenant& consumer = *BlockConsumers(1).front();
+    Pipeline(
+        {removal, {"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}, {"XADD", "s", "*", "f", "v"}});
+    EXPECT_EQ(consumer.Receive(50ms), "-UNBLOCKED the stream key no longer exists") << removal[0];
+    Pipeline({{"DEL", "s"}});
+  }
+}
+
+TEST_F(Precedence, ARangeDeleteDoesNotWaitForTheConsumersOfOtherStreams) {
+  BlockConsumers(1);
+  cluster_.machine(3).runtime().Pause();
+  EXPECT_LT(Pipeline({{"DELRANGE", "a", "s"}, {"DELRANGE", "t", "z"}, {"XLEN", "s"}}), 100ms);
+}
+
+// Bug 24.20.
+TEST_F(Precedence, AReaderThatHasWaitedAndGaveNoCountGetsAThousandEntries) {
+  ASSERT_EQ(client_.Do({"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}), "OK");
+  const Command read{"XREAD", "BLOCK", "0", "STREAMS", "s", "0"};
+  const std::vector readers{
+      &Block(read), &Block({"XREADGROUP", "GROUP", "g", "c", "BLOCK", "0", "STREAMS", "s", ">"})};
+  client_.Do({"EVAL", "for i = 1, 1500 do redis.call('XADD', 's', '*', 'f', 'v') end", "0"});
+  for (Tenant* reader : readers) EXPECT_EQ(std::ranges::count(reader->Receive(), 'v'), 1000);
+  EXPECT_EQ(std::ranges::count(client_.Do(read), 'v'), 1500);
+}
+
 TEST_F(Precedence, OnlyNamesCountTowardsTheLimitOnAwaitedBytes) {
   Command wait{"BLPOP"};
   for (int key = 0; key < 8192; ++key) wait.push_back(fmt::format("{:016}", key));

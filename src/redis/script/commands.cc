@@ -84,7 +84,8 @@ Result<> TakeShebang(script::Job& job) {
 Task<Result<>> Perform(script::Job& job) {
   Call& call = job.call;
   NEAP_CO_TRY(TakeShebang(job));
-  const auto [sandboxes, db, culprit] = call.venue;
+  script::Sandboxes* const sandboxes = call.venue.sandboxes;
+  const DbId db = call.venue.db;
   auto sandbox = sandboxes != nullptr ? sandboxes->Take(db) : std::make_unique<script::Sandbox>();
   NEAP_CO_TRY(co_await sandbox->Run(call.meter, call.transaction.Draw(), script::RunJob, &job));
   call.meter.Give(job.paid_bytes);

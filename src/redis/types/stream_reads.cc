@@ -5,6 +5,9 @@
 namespace neap::redis {
 namespace {
 
+// As in Redis, for a reader that has had to wait and gave no COUNT.
+constexpr std::uint64_t kCountAfterWaiting = 1000;
+
 struct Request {
   std::uint64_t count = UINT64_MAX;
   std::optional<Duration> timeout;
@@ -202,7 +205,8 @@ Task<Result<>> Reading::Finish() {
 
 template <bool InGroup>
 Task<Result<>> Read(Call& call) {
-  NEAP_CO_LET(const Request request, Parse(call.args.subspan(1), InGroup));
+  NEAP_CO_LET(Request request, Parse(call.args.subspan(1), InGroup));
+  if (call.resumed && request.count == UINT64_MAX) request.count = kCountAfterWaiting;
   Reading reading(call, request);
   for (const std::size_t index : ServingOrder(call, request.keys)) {
     NEAP_CO_TRY(co_await reading.Read(index));

@@ -34,7 +34,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void PauseReceiving(bool paused);
   void Write(Bytes bytes);
   [[nodiscard]] std::size_t unsent_bytes() const;
-  [[nodiscard]] bool broken() const { return broken_; }
+  [[nodiscard]] bool broken() const { return broken_ || reset_; }
   [[nodiscard]] bool refused() const { return refused_; }
   [[nodiscard]] bool hung_up() const;
   [[nodiscard]] io::Stream::Packets packets() const { return packets_; }
@@ -81,6 +81,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   bool paused_ = false;
   bool closed_ = false;
   bool broken_ = false;
+  bool reset_ = false;  // What had come before that can still be read.
   bool refused_ = false;
   bool ended_ = false;  // The owner has been told that nothing more will arrive.
   bool expecting_ = false;
@@ -192,7 +193,7 @@ std::size_t Network::Socket::unsent_bytes() const {
 
 // The end comes after the bytes, so it too must fit in the window.
 bool Network::Socket::hung_up() const {
-  if (ended_ || inbound_.empty()) return ended_;
+  if (ended_ || reset_ || inbound_.empty()) return ended_ || reset_;
   const Segment& last = inbound_.back();
   return last.bytes.empty() && last.arrives <= timeline().now() && inbound_bytes_ <= kWindowBytes &&
          (sender_ == nullptr || sender_->Reaches(home_));
@@ -203,6 +204,7 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
     // A machine that has rebooted knows nothing of the connection, and says so.
     const bool heard = home_.Reaches(peer_->home_) && peer_->home_.Reaches(home_);
     if (heard && inbound_.empty()) Break(Lag(), "Connection reset by peer");
+    reset_ = reset_ || heard;
     return;
   }
   if (peer_->broken_) return;

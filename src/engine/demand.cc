@@ -1,0 +1,51 @@
+#include "engine/demand.h"
+
+#include <algorithm>
+
+namespace neap::engine {
+namespace {
+
+// As many takers are wanted as there were writes in about half of a stay.
+constexpr double kDecay = 1 - (2.0 * Demand::kPeriod / kLongestStay);
+// With fewer, a write seldom meets the last one's round trips.
+constexpr double kBusyWrites = 4;
+constexpr double kMostWrites = 1024;
+
+}  // namespace
+
+void Demand::OnWrite(KeyHash key, bool waits) {
+  const auto found = waits ? keys_.try_emplace(key).first : keys_.find(key);
+  if (found == keys_.end()) return;
+  found->second.writes = std::min(found->second.writes + 1, kMostWrites);
+  found->second.written = true;
+}
+
+std::vector<Instant> Demand::Review(const Lines& lines) {
+  std::vector<Instant> summoned;
+  for (auto& [hash, key] : keys_) {
+    key.wanted_through.reset();
+    const bool written = std::exchange(key.written, false);
+    if (key.writes >= kBusyWrites) {
+      const auto wanted = static_cast<std::size_t>(key.writes);
+      const std::vector<Instant> first = lines.FirstTakers(hash, wanted);
+      key.wanted_through = first.size() < wanted ? Instant::max() : first.back();
+      if (written) summoned.insert(summoned.end(), first.begin(), first.end());
+    }
+    // Otherwise those writes may still be waiting.
+    if (!lines.IsReady(hash)) key.writes *= kDecay;
+  }
+  std::erase_if(keys_, [](const auto& each) { return each.second.writes < 1 / kBusyWrites; });
+  return summoned;
+}
+
+// All of a stream's consumers look at each entry, so each is wanted, and is woken without a
+// summons.
+bool Demand::Wants(Instant since, const Lines::Client& client) const {
+  return !keys_.empty() && std::ranges::any_of(client.keys, [&](KeyHash hash) {
+    const auto key = keys_.find(hash);
+    return key != keys_.end() && key->second.wanted_through &&
+           (client.role == Role::kConsumer || since <= *key->second.wanted_through);
+  });
+}
+
+}  // namespace neap::engine
