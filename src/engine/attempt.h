@@ -119,7 +119,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Task<Result<bool>> MayHaveMissed(FamilyIndex family, std::string_view key,
                                    Instant since) override;
   Instant NewWait() override { return sleepers_.NewWait(now_); }
-  void WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> destination) override;
+  void WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> target) override;
   void EndWait(Instant since) override { visit_ = Sleepers::Visit{since}; }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;

@@ -27,11 +27,12 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
   first_to_expire_ = Expiry::max();
 }
 
-void Attempt::WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> destination) {
+void Attempt::WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> target) {
   Lines::Client client{HashesOf(vigil.family, vigil.keys), role};
-  if (destination) client.destination = HashOf(vigil.family, *destination);
-  visit_ = Sleepers::Visit{vigil.since, std::move(client)};
-  if (role == Role::kConsumer) visit_->names = vigil.keys;
+  std::optional<Lines::Consumer> consumer;
+  if (target && role == Role::kTaker) client.destination = HashOf(vigil.family, *target);
+  if (target && role == Role::kConsumer) consumer = {vigil.keys, HashOf(vigil.family, *target)};
+  visit_ = Sleepers::Visit{vigil.since, std::move(client), std::move(consumer)};
 }
 
 bool Attempt::MakesReady(FamilyIndex family, std::optional<std::string_view> key) {

@@ -5,7 +5,7 @@
 namespace neap::engine {
 namespace {
 
-// As many takers are wanted as there were writes in about half of a stay.
+// As many clients are wanted as there were writes in about half of a stay.
 constexpr double kDecay = 1 - (2.0 * Demand::kPeriod / kLongestStay);
 // With fewer, a write seldom meets the last one's round trips.
 constexpr double kBusyWrites = 4;
@@ -27,7 +27,8 @@ std::vector<Instant> Demand::Review(const Lines& lines) {
     const bool written = std::exchange(key.written, false);
     if (key.writes >= kBusyWrites) {
       const auto wanted = static_cast<std::size_t>(key.writes);
-      const std::vector<Instant> first = lines.FirstTakers(hash, wanted);
+      std::vector<Instant> first = lines.FirstInLine(hash, Role::kConsumer, wanted);
+      if (first.empty()) first = lines.FirstInLine(hash, Role::kTaker, wanted);
       key.wanted_through = first.size() < wanted ? Instant::max() : first.back();
       if (written) summoned.insert(summoned.end(), first.begin(), first.end());
     }
@@ -38,13 +39,10 @@ std::vector<Instant> Demand::Review(const Lines& lines) {
   return summoned;
 }
 
-// All of a stream's consumers look at each entry, so each is wanted, and is woken without a
-// summons.
 bool Demand::Wants(Instant since, const Lines::Client& client) const {
   return !keys_.empty() && std::ranges::any_of(client.keys, [&](KeyHash hash) {
     const auto key = keys_.find(hash);
-    return key != keys_.end() && key->second.wanted_through &&
-           (client.role == Role::kConsumer || since <= *key->second.wanted_through);
+    return key != keys_.end() && key->second.wanted_through && since <= *key->second.wanted_through;
   });
 }
 

@@ -32,7 +32,7 @@ class Demand {
   struct Key {
     double writes = 0;                      // Lately.
     bool written = false;                   // In this period.
-    std::optional<Instant> wanted_through;  // The last taker that is wanted, if the key is busy.
+    std::optional<Instant> wanted_through;  // The last client that is wanted, if the key is busy.
   };
 
   std::map<KeyHash, Key> keys_;  // Those at which a write has lately had to wait.

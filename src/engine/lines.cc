@@ -47,12 +47,13 @@ bool Lines::Ready::HoldsUp(const KeyUse& use) const {
   return use.writes || roles.contains(Role::kTaker) || roles.contains(Role::kConsumer);
 }
 
-void Lines::Join(Instant since, const Client& client, std::span<const std::string> names) {
+void Lines::Join(Instant since, const Client& client, const std::optional<Consumer>& consumer) {
   NEAP_CHECK(clients_.emplace(since, client).second);
   for (std::size_t i = 0; client.role == Role::kConsumer && i < client.keys.size(); ++i) {
     std::optional<std::string>& name = streams_[client.keys[i]];
-    if (!name && i < names.size()) name = names[i];
+    if (!name && consumer) name = consumer->streams[i];
   }
+  if (consumer) groups_[since] = consumer->group;
   for (const KeyHash key : client.keys) {
     standing_.emplace(key, client.role, since);
     if (client.destination) ++moves_[{*client.destination, key}];
@@ -63,6 +64,7 @@ void Lines::Join(Instant since, const Client& client, std::span<const std::strin
 void Lines::Leave(Instant since) {
   const auto left = clients_.extract(since);
   if (!left) return;
+  groups_.erase(since);
   const Client& client = left.mapped();
   for (const KeyHash key : client.keys) {
     standing_.erase({key, client.role, since});
@@ -81,6 +83,19 @@ void Lines::OnLooked(Place place) {
   if (client == nullptr || !HasYetToLook(place.key, client->role, place.since)) return;
   ready_.at(place.key).roles.at(client->role).looked.insert(place.since);
   Advance(place.key, client->role);
+}
+
+void Lines::OnGroupLooked(KeyHash key, KeyHash group) {
+  std::vector<Instant> members = YetToLook(key, Role::kConsumer, SIZE_MAX);
+  if (members.empty()) return;
+  const std::size_t others = std::erase_if(members, [&](Instant since) {
+    const auto found = groups_.find(since);
+    return found == groups_.end() || found->second != group;
+  });
+  Progress& progress = ready_.at(key).roles.at(Role::kConsumer);
+  if (others == 0) progress.next = Instant::max();
+  if (others > 0) progress.looked.insert(members.begin(), members.end());
+  Advance(key, Role::kConsumer);
 }
 
 void Lines::BeginEntry(std::optional<Instant> served, Uptime now) {
@@ -180,14 +195,14 @@ std::vector<KeyHash> Lines::StreamsIn(const Write& range) const {
   return keys;
 }
 
-std::vector<Instant> Lines::FirstTakers(KeyHash key, std::size_t most) const {
-  std::vector<Instant> takers;
-  const Standing last(key, Role::kTaker, Instant::max());
-  for (auto at = standing_.lower_bound({key, Role::kTaker, Instant::min()});
-       at != standing_.end() && *at <= last && takers.size() < most; ++at) {
-    takers.push_back(std::get<Instant>(*at));
+std::vector<Instant> Lines::FirstInLine(KeyHash key, Role role, std::size_t most) const {
+  std::vector<Instant> clients;
+  const Standing last(key, role, Instant::max());
+  for (auto at = standing_.lower_bound({key, role, Instant::min()});
+       at != standing_.end() && *at <= last && clients.size() < most; ++at) {
+    clients.push_back(std::get<Instant>(*at));
   }
-  return takers;
+  return clients;
 }
 
 bool Lines::IsDestination(KeyHash key) const {

@@ -50,6 +50,11 @@ class Lines {
 
     bool operator==(const Client&) const = default;
   };
+  // What is known of a consumer, unless it has yet to come back from the last primary.
+  struct Consumer {
+    std::vector<std::string> streams;  // The names of its keys.
+    KeyHash group{};
+  };
   // A client's place at a key. A client is known by its Vigil::since.
   struct Place {
     KeyHash key{};
@@ -78,11 +83,13 @@ class Lines {
   // A key that was ready at the last primary. All that stand there have yet to look.
   void InheritReady(KeyHash key, const Turn& turn);
 
-  // It has just looked at all of its keys. `names` are those of a consumer's, if they are known.
-  void Join(Instant since, const Client& client, std::span<const std::string> names = {});
+  // It has just looked at all of its keys.
+  void Join(Instant since, const Client& client, const std::optional<Consumer>& consumer = {});
   void Leave(Instant since);
   // It has found nothing there, and goes on to another key.
   void OnLooked(Place place);
+  // One of that group has found nothing there, and so would the others.
+  void OnGroupLooked(KeyHash key, KeyHash group);
 
   // The next writes are of one log entry. `served` is the client whose try made it, if any did.
   void BeginEntry(std::optional<Instant> served, Uptime now);
@@ -101,7 +108,7 @@ class Lines {
   // The streams with consumers that a range delete may remove.
   [[nodiscard]] std::vector<KeyHash> StreamsIn(const Write& range) const;
   // The longest waiting first.
-  [[nodiscard]] std::vector<Instant> FirstTakers(KeyHash key, std::size_t most) const;
+  [[nodiscard]] std::vector<Instant> FirstInLine(KeyHash key, Role role, std::size_t most) const;
   // Those of a role that have yet to look at the key, the longest waiting first.
   [[nodiscard]] std::vector<Instant> YetToLook(KeyHash key, Role role, std::size_t most) const;
   // The indexes of the keys that a client has yet to look at, in the order that they are served.
@@ -143,6 +150,7 @@ class Lines {
       absl::FunctionRef<bool(KeyHash, const Ready&)> matters) const;
 
   std::map<Instant, Client> clients_;
+  std::map<Instant, KeyHash> groups_;  // Of consumers.
   std::set<Standing> standing_;
   std::map<std::pair<KeyHash, KeyHash>, std::size_t> moves_;  // Clients, by destination and source.
   std::map<KeyHash, std::optional<std::string>> streams_;  // Those with consumers, and their names.

@@ -245,17 +245,26 @@ void Sleepers::OnWrites(const Bytes& logged) {
   }
   for (const KeyHash key : awaited) {
     lines_.EndWrites(key);
-    WakeAt(key);
+    entry_.news ? WakeAt(key) : Review(key, 1);
   }
 }
 
 void Sleepers::WakeAt(KeyHash key) {
-  for (const Role role : {Role::kConsumer, Role::kReader}) {
-    for (const Instant since : lines_.YetToLook(key, role, SIZE_MAX)) {
-      Wake(vigils_, AnyPlaceOf(since));
-    }
+  WakeConsumers(key);
+  for (const Instant since : lines_.YetToLook(key, Role::kReader, SIZE_MAX)) {
+    Wake(vigils_, AnyPlaceOf(since));
   }
   Review(key, 1);
+}
+
+void Sleepers::WakeConsumers(KeyHash key) {
+  const std::vector<Instant> first = lines_.YetToLook(key, Role::kConsumer, 1);
+  if (first.empty()) return;
+  const auto vigil = vigils_.find(AnyPlaceOf(first.front()));
+  if (vigil != vigils_.end() && vigil->second->stays) return vigil->second->Wake();
+  for (const Instant since : lines_.YetToLook(key, Role::kConsumer, SIZE_MAX)) {
+    Wake(vigils_, AnyPlaceOf(since));
+  }
 }
 
 void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {
@@ -289,9 +298,12 @@ void Sleepers::TakeVisit(const Visit& visit, bool copied) {
   }
   // A forwarded vigil goes on though its client has hung up.
   Wake(vigils_, AnyPlaceOf(visit.since));
-  if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on, visit.names);
+  if (visit.waits_on) lines_.Join(visit.since, *visit.waits_on, visit.consumer);
   ExpectBack(visit.since);
-  for (const KeyHash key : ready) Review(key, visit.waits_on ? kTakersAtOnce : 1);
+  for (const KeyHash key : ready) {
+    if (visit.consumer) lines_.OnGroupLooked(key, visit.consumer->group);
+    Review(key, visit.waits_on ? kTakersAtOnce : 1);
+  }
 }
 
 void Sleepers::OnLooked(Lines::Place place) {
@@ -304,6 +316,7 @@ void Sleepers::Review(KeyHash key, std::size_t takers) {
   for (const Role role : {Role::kTaker, Role::kConsumer}) {
     for (const Instant first : lines_.YetToLook(key, role, 1)) {
       Wake(giving_way_, AnyPlaceOf(first));
+      if (role == Role::kConsumer && vigils_.contains(AnyPlaceOf(first))) WakeConsumers(key);
       may_change = true;
     }
   }

@@ -32,7 +32,7 @@ class Sleepers {
   struct Visit {
     Instant since;
     std::optional<Lines::Client> waits_on;
-    std::vector<std::string> names;  // See Lines::Join.
+    std::optional<Lines::Consumer> consumer;
   };
   // All the runs of one request, which has more than one if it is a try that stays: see Demand.
   class Stay {
@@ -123,6 +123,9 @@ class Sleepers {
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes the readers and consumers that have yet to look at that key, and its first taker.
   void WakeAt(KeyHash key);
+  // All that have yet to look, since any may be of another group, or behind one whose host has
+  // gone. But the first goes alone if it is here, as it may spare the rest of its group the trip.
+  void WakeConsumers(KeyHash key);
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
   void Review(KeyHash key, std::size_t takers);
   void ExpectBack(Instant since);

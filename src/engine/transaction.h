@@ -226,9 +226,9 @@ class Transaction {
   // A Vigil::since that no other client has.
   virtual Instant NewWait() { return {}; }
   // A blocked client's try ends with one of these, which counts once the transaction takes effect.
-  // One that waits on keeps its places until its next vigil.
+  // One that waits on keeps its places until its next vigil. `target` is its destination or group.
   virtual void WaitOn(const Vigil& /*vigil*/, Role /*role*/,
-                      std::optional<std::string_view> /*destination*/) {}
+                      std::optional<std::string_view> /*target*/) {}
   virtual void EndWait(Instant /*since*/) {}
 
   // It has been refused because a salvage has yet to mend the collections.

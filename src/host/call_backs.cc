@@ -1,6 +1,7 @@
 #include "host/call_backs.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <vector>
 
@@ -29,10 +30,6 @@ std::shared_ptr<replication::Link> NearestClock(const replication::Links& links)
 }  // namespace
 
 struct CallBacks::Call {
-  [[nodiscard]] bool Withdraws(WriteTag tag) const {
-    return std::ranges::binary_search(withdrawn, tag.request);
-  }
-
   Uptime made;
   Instant earliest{};    // It was surely made no sooner.
   bool excused = false;  // By the clocks, no write had been given up by then.
@@ -57,10 +54,19 @@ class CallBacks::Forwarder {
   [[nodiscard]] bool failed() const { return failed_ || channel_.expired(); }
   void Allow(Duration patience) { patience_ = std::max(patience_, patience); }
   void Add(Unlogged& write) {
-    writes_.push_back(write);
-    if (write.tag_.request == 0) stands_by_ = false;
-    if (write.tag_.request != 0) arrived_.push_back(write.tag_);
+    if (write.tag_.request == 0) {
+      stands_by_ = false;
+      return;
+    }
+    writes_.emplace(write.tag_.request, &write);
+    arrived_.push_back(write.tag_);
     if (!review_.pending()) review_.Set(kReviewPause, [this] { Review(); });
+  }
+  void Remove(const Unlogged& write) { writes_.erase(write.tag_.request); }
+  void OnDeserted(std::uint64_t request) {
+    if (const auto write = writes_.find(request); write != writes_.end()) {
+      write->second->deserted_ = true;
+    }
   }
 
   // One that has yet to be made.
@@ -73,18 +79,15 @@ class CallBacks::Forwarder {
   }
 
  private:
+  // This finds the ends that a forwarder does not tell of: those that came before the write was
+  // late, or are behind unread input, and all before format 6.
   void Review() {
-    for (const Unlogged& write : writes_) {
-      const bool late = write.call_->over && write.late_at_ <= all_.runtime_.Now();
-      if (late && write.tag_.request != 0 && !write.deserted_) arrived_.push_back(write.tag_);
+    for (const auto& [request, write] : writes_) {
+      const bool late = write->call_->over && write->late_at_ <= all_.runtime_.Now();
+      if (late && !write->deserted_) arrived_.push_back(write->tag_);
     }
     if (!arrived_.empty()) NextCall();
     if (!writes_.empty() && !failed()) review_.Set(kReviewPause, [this] { Review(); });
-  }
-
-  void NoteDeserted(const Call& call) {
-    if (call.withdrawn.empty()) return;
-    for (Unlogged& write : writes_) write.deserted_ = write.deserted_ || call.Withdraws(write.tag_);
   }
 
   Task<> Make() {
@@ -106,7 +109,7 @@ class CallBacks::Forwarder {
       if (reply) {
         call->withdrawn = std::move(reply->withdrawn);
         std::ranges::sort(call->withdrawn);
-        NoteDeserted(*call);
+        for (const std::uint64_t request : call->withdrawn) OnDeserted(request);
       } else {
         Rare<"host: a forwarder did not answer a call back">();
         failed_ = true;
@@ -141,7 +144,7 @@ class CallBacks::Forwarder {
   bool stands_by_ = true;
   std::shared_ptr<Call> next_;
   std::list<std::weak_ptr<Call>> made_;  // Unlogged writes keep theirs alive.
-  internal::LinkedList<Unlogged> writes_;
+  boost::unordered_flat_map<std::uint64_t, Unlogged*> writes_;  // By request.
   std::vector<WriteTag> arrived_;
   io::Timer review_{all_.runtime_};
   Scope scope_;
@@ -168,14 +171,22 @@ CallBacks::Unlogged::Unlogged(CallBacks& all, replication::Commons& commons, DbI
 }
 
 CallBacks::Unlogged::~Unlogged() {
-  unlink();
+  forwarder_->Remove(*this);
   Counts& counts = all_.unlogged_.at(db_);
   const auto count = std::ranges::find(counts, forwarder_, &Counts::value_type::first);
   if (--count->second == 0) counts.erase(count);
   if (counts.empty()) all_.unlogged_.erase(db_);
 }
 
-bool CallBacks::Unlogged::refused() const { return forwarder_->failed() || call_->Withdraws(tag_); }
+bool CallBacks::Unlogged::refused() const {
+  return forwarder_->failed() || std::ranges::binary_search(call_->withdrawn, tag_.request);
+}
+
+void CallBacks::OnDeserted(const rpc::Channel& channel, Deserted deserted) {
+  const auto listed = forwarders_.find(&channel);
+  if (listed == forwarders_.end()) return;
+  if (const auto forwarder = listed->second.lock()) forwarder->OnDeserted(deserted.request);
+}
 
 Task<> CallBacks::AwaitCalls(DbId db, const Unlogged* own, bool by_clocks) {
   std::vector<std::pair<std::shared_ptr<Forwarder>, std::shared_ptr<Call>>> calls;

@@ -12,7 +12,7 @@
 // answer if two machines' clocks, of which one is right, show that less than that has passed.
 //
 // The answer to a write's first call also says whether its client has gone: see host/write_order.h.
-// While it is late the forwarder is asked again and again, but nobody waits for those answers.
+// Of a later end the primary is told unasked, or by further calls for which nobody waits.
 #pragma once
 
 #include <limits>
@@ -50,6 +50,14 @@ struct StillWaiting {
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
 };
 
+// From a forwarder, from format 6: the client of a write that has arrived may have gone. It comes
+// before the answer to any later call.
+struct Deserted {
+  static constexpr rpc::Type kType = 113;
+
+  std::uint64_t request = 0;
+};
+
 // On the primary. One call to a forwarder serves all the requests of a turn, of all databases.
 class CallBacks {
   class Forwarder;
@@ -57,7 +65,7 @@ class CallBacks {
 
  public:
   // A forwarded write, from when it comes until it is logged or dropped.
-  class Unlogged : public internal::Linked {
+  class Unlogged {
    public:
     // The forwarder has `patience` to answer each call.
     Unlogged(CallBacks& all, replication::Commons& commons, DbId db, rpc::Channel& channel,
@@ -68,7 +76,7 @@ class CallBacks {
 
     // It must not be logged.
     [[nodiscard]] bool refused() const;
-    // By a later answer than the first, its client may have gone.
+    // Its client may have gone since the first call was answered.
     [[nodiscard]] bool deserted() const { return deserted_; }
 
    private:
@@ -85,6 +93,7 @@ class CallBacks {
 
   explicit CallBacks(io::Runtime& runtime) : runtime_(runtime) {}
 
+  void OnDeserted(const rpc::Channel& channel, Deserted deserted);
   // Whether a request that comes now must call Await before it is run.
   [[nodiscard]] bool Needed(DbId db) const { return unlogged_.contains(db); }
   // `own` is the request itself, if it is a forwarded write.

@@ -49,12 +49,18 @@ void KeepingFence::OnLogging() {
   store.results().Expect(std::move(result));
 }
 
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller)
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller)
     : finder_(finder),
+      channel_(channel),
       caller_(caller),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
   if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
+}
+
+OutcomeFinder::Sent::~Sent() {
+  finder_.sent_.erase(tag_.request);
+  if (caller_ != nullptr) caller_->WatchEnd(nullptr);
 }
 
 bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
@@ -64,33 +70,37 @@ bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
       std::exchange(stand_by_until_, now + replication::AtMost(kStandBy)) != Uptime{};
   if (caller_ == nullptr) return false;
   if (again) return caller_->MayHaveGone();
-  if (caller_->blocking()) finder_.tries_.push_back(*this);
+  caller_->WatchEnd([this] { OnClientsEnd(); });
+  if (caller_->blocking() && caller_->ended()) OnClientsEnd();
   // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
-  return withdrawn_ = !caller_->CheckPresent() ||
-                      (caller_->backlogged() && now - left_ >= replication::kLease);
+  const bool gone =
+      !caller_->CheckPresent() || (caller_->backlogged() && now - left_ >= replication::kLease);
+  withdrawn_ = withdrawn_ || gone;
+  return gone;
 }
 
-StillWaiting::Reply OutcomeFinder::Answer(const StillWaiting& call) {
-  StillWaiting::Reply reply;
-  // So a try that stays at its primary takes nothing that is pushed after its client has closed.
-  for (Sent& sent : tries_) {
-    sent.withdrawn_ = sent.withdrawn_ || sent.caller_->ended();
-    if (sent.withdrawn_) reply.withdrawn.push_back(sent.tag_.request);
-  }
-  for (const WriteTag& tag : call.arrived) {
-    const auto sent = sent_.find(tag.request);
-    if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
-      reply.withdrawn.push_back(tag.request);
-    }
-  }
-  return reply;
+// A blocked client's try may stay at its primary, so there any end counts.
+void OutcomeFinder::Sent::OnClientsEnd() {
+  if (finder_.replicas_.context().runtime.format() < Format::kV6) return;
+  withdrawn_ = withdrawn_ || caller_->blocking();
+  if (caller_->blocking() || caller_->MayHaveGone()) channel_.Send(Deserted{tag_.request});
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
       [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<StillWaiting::Reply>> {
-        co_return Answer(call);
+        StillWaiting::Reply reply;
+        for (const WriteTag& tag : call.arrived) {
+          const auto sent = sent_.find(tag.request);
+          if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
+            reply.withdrawn.push_back(tag.request);
+          }
+        }
+        co_return reply;
       });
+  handlers.On<Deserted>([this](rpc::Channel& channel, Deserted deserted) {
+    call_backs_.OnDeserted(channel, deserted);
+  });
   handlers.On<WatchWrites>([](rpc::Channel& /*channel*/, WatchWrites /*watch*/) {});
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });

@@ -44,15 +44,15 @@ class KeepingFence : public engine::Fence {
   }
   [[nodiscard]] Signal* Obstacle() override { return place_.Obstacle(); }
   void OnLogging() override;
-  void OnOrdered() override { place_.Leave(); }
+  void OnOrdered() override { place_.OnOrdered(); }
   void OnStay(Instant since) override { stayed_ = since; }
   [[nodiscard]] const std::optional<Instant>& stayed() const { return stayed_; }
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
 
  protected:
-  // It has waited, and would take something for nobody if its client has gone meanwhile.
+  // It has waited, and would do harm if its client has gone meanwhile.
   [[nodiscard]] bool MustHaveClient() const {
-    return work_->needs_client && (stayed_ || place_.late());
+    return stayed_ || ((work_->needs_client || place_.passed()) && place_.late());
   }
 
  private:
@@ -88,13 +88,13 @@ class LocalFence final : public KeepingFence {
 class OutcomeFinder {
  public:
   // A write that this host forwards, for as long as it waits for the outcome.
-  class Sent : public internal::Linked {
+  class Sent {
    public:
     // `caller` may be null.
-    Sent(OutcomeFinder& finder, redis::Caller* caller);
+    Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller);
     Sent(const Sent&) = delete;
     Sent& operator=(const Sent&) = delete;
-    ~Sent() { finder_.sent_.erase(tag_.request); }
+    ~Sent();
 
     [[nodiscard]] const WriteTag& tag() const { return tag_; }
     // Until then its outcome must not be called unknown, unless a primary says so.
@@ -107,8 +107,10 @@ class OutcomeFinder {
 
     // Returns whether its client may have gone.
     [[nodiscard]] bool OnCalledBack(WriteTag tag);
+    void OnClientsEnd();
 
     OutcomeFinder& finder_;
+    rpc::Channel& channel_;
     redis::Caller* caller_;
     Uptime left_;
     WriteTag tag_;
@@ -124,13 +126,11 @@ class OutcomeFinder {
   Task<Outcome> Ask(NodeName host, DbId db, WriteTag tag);
 
  private:
-  [[nodiscard]] StillWaiting::Reply Answer(const StillWaiting& call);
   Task<Result<Outcome>> FindHere(DbId db, WriteTag tag);
 
   replication::Replicas& replicas_;
   CallBacks& call_backs_;
   boost::unordered_flat_map<std::uint64_t, Sent*> sent_;
-  internal::LinkedList<Sent> tries_;  // Of blocking commands, once they have arrived.
 };
 
 }  // namespace neap::host

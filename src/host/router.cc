@@ -530,7 +530,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const Duration window = ChooseWindow(*link, sent, first_try && !place);
   if (batch.writes) link->Renew(sent);
   std::optional<OutcomeFinder::Sent> write;
-  const std::uint64_t request = batch.writes ? write.emplace(outcomes_, caller).tag().request : 0;
+  const std::uint64_t request =
+      batch.writes ? write.emplace(outcomes_, *channel, caller).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call =
       channel->Call(Forward{tenant.id(), batch, link->answered(), window, request,

@@ -23,6 +23,7 @@ WriteOrder::Place::Place(WriteOrder& order, DbId db, const redis::Batch& batch,
   if (!batch.writes) return;
   const Uptime now = order.runtime_.Now();
   order.FindLate(now);
+  number_ = ++order.writes_;
   holders_before_ = order.holders_;
   if (!order.holds_.empty() && order.LastHolder(db, kSomeKey, holders_before_) != nullptr) {
     redis::WrittenKeys keys = redis::KeysOf(batch);
@@ -43,6 +44,12 @@ Signal* WriteOrder::Place::Obstacle() {
     }
   }
   return nullptr;
+}
+
+void WriteOrder::Place::OnOrdered() {
+  std::uint64_t& last = order_.LastOrdered(db_);
+  last = std::max(last, number_);
+  Leave();
 }
 
 void WriteOrder::Place::Leave() {

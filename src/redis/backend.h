@@ -86,6 +86,8 @@ class Caller {
   [[nodiscard]] virtual bool blocking() const = 0;
   // It has closed its connection or stopped sending, as far as has been noticed.
   [[nodiscard]] virtual bool ended() const = 0;
+  // `told` is called as that is noticed. It replaces the last, and may be null.
+  virtual void WatchEnd(std::function<void()> told) = 0;
   // Its input is not being read, so its end might not show.
   [[nodiscard]] virtual bool backlogged() const = 0;
   // It has waited for one of Celery's or RQ's queues.

@@ -96,8 +96,9 @@ struct Call {
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
   std::size_t written_before = 0;
-  std::optional<Instant> resumed;  // See Header.
-  std::optional<Instant> looked;   // Likewise.
+  std::optional<Instant> resumed;         // See Header.
+  std::optional<Instant> looked;          // Likewise.
+  std::optional<std::string_view> group;  // For which it blocks.
   bool in_script = false;
   bool may_wait = false;     // See redis/blocking.h.
   bool past_limit = false;   // The command met a limit that Redis lacks.

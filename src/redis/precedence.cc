@@ -119,7 +119,7 @@ void NoteForBlocked(Call& call, const Signature& signature) {
     const engine::Role reading = signature.access == Access::kRead ? kReader : kConsumer;
     const bool moves = signature.keys == Keys::kFirstTwo;
     transaction.WaitOn(vigil, vigil.takes ? kTaker : reading,
-                       moves ? std::optional(call.args[2]) : std::nullopt);
+                       moves ? std::optional(call.args[2]) : call.group);
   } else if (call.resumed) {
     transaction.EndWait(*call.resumed);
   }

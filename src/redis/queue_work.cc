@@ -83,10 +83,9 @@ std::size_t PoppedBytes(const Call& call) {
   return std::max(reply_bytes, name_bytes + 1) - name_bytes;
 }
 
-// Of a command that has written. One that stores nothing and replies with data has taken that. A
-// script may do so in any way.
+// Of a command that has written. One that replies with data has taken that, unless it stores.
 bool NeedsClient(const Call& call, const Signature& signature) {
-  if (signature.access == Access::kGrow) return signature.name.starts_with("eval");
+  if (signature.access == Access::kGrow && !signature.name.starts_with("eval")) return false;
   return call.reply.From(call.reply_start).find_first_of(":+-") != 0;
 }
 

@@ -117,7 +117,7 @@ TEST_F(BusyQueue, OrWithWorkersAtThePrimaryThatMoveTheirJobs) {
 TEST_F(BusyQueue, OrWithTheConsumersOfAStream) {
   ASSERT_EQ(cluster_.Do(0, {"XGROUP", "CREATE", "q", "g", "$", "MKSTREAM"}), "OK");
   ExpectFullSpeed(
-      16, {"XADD", "q", "*", "is", "job"}, 50,
+      16, {"XADD", "q", "*", "is", "job"}, 500,
       {"XREADGROUP", "GROUP", "g", "c", "COUNT", "1", "BLOCK", "0", "STREAMS", "q", ">"});
 }
 

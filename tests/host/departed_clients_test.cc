@@ -294,6 +294,26 @@ TEST_F(DepartedClients, NorDoesOneAtTheEndOfASlowPipeline) {
   }
 }
 
+// Bug 26.71.
+TEST_F(DepartedClients, NorDoesOneThatWasPassedBeforeItWasLate) {
+  Tenant later(cluster_, laptop_, 0);
+  for (const std::size_t host : {0, 3}) {
+    SCOPED_TRACE(host);
+    {
+      Tenant client(cluster_, laptop_, host);
+      Pause({1, 2});
+      client.Send({"SET", "k", "old", "EX", "1000"});
+      world_.RunFor(100ms);
+    }
+    later.Send({"SET", "k", "newer"});
+    world_.RunFor(600ms);
+    Resume({1, 2});
+    EXPECT_EQ(later.Receive(), "OK");
+    world_.RunFor(5s);
+    EXPECT_EQ(later.Do({"GET", "k"}), "newer");
+  }
+}
+
 TEST_F(DepartedClients, NorDoesOneThatLayUnreadThroughAShortStall) {
   Tenant later(cluster_, laptop_, 0);
   {

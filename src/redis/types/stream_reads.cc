@@ -197,6 +197,7 @@ Task<Result<>> Reading::Finish() {
     co_return {};
   }
   call_.reply.NullArray();
+  call_.group = request_.group;
   if (request_.timeout)
     NEAP_CO_TRY(co_await WaitFor(call_, request_.keys, *request_.timeout, /*takes=*/false));
   if (call_.footer.blocked) call_.footer.blocked->last_words = std::move(resolved_);
