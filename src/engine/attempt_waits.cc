@@ -94,11 +94,11 @@ Task<> Attempt::GiveWay(FamilyIndex family, std::string_view key, KeyUse use) {
     co_await AwaitWay(push, most, afresh);
   }
   const auto obstacle = [&] { return sleepers_.lines().AheadAt(hash, use, GivingWaySince()); };
-  const bool waits = (use.writes && sleepers_.HasQueue(hash)) || obstacle();
   if (use.writes && !use.may_block && std::exchange(series_.demanded, hash) != hash) {
-    sleepers_.OnDemand(hash, waits);
+    sleepers_.OnDemand(hash, /*waits=*/obstacle().has_value());
   }
-  if (series_.hold == Hold::kNobody && series_.queued_at != hash && waits) {
+  if (series_.hold == Hold::kNobody && series_.queued_at != hash &&
+      ((use.writes && sleepers_.HasQueue(hash)) || obstacle())) {
     const Uptime began = context_.shared.runtime.Now();
     if (began >= GivingWaySince() + most) co_return;
     series_.queued_at = hash;

@@ -5,18 +5,21 @@
 namespace neap::engine {
 namespace {
 
-// As many clients are wanted as there were writes in about half of a stay.
+// As many clients are wanted as there were writes in about half of a stay, and one for each
+// that waits. More would use up their stays, and be on their way home when their turns came.
 constexpr double kDecay = 1 - (2.0 * Demand::kPeriod / kLongestStay);
 // With fewer, a write seldom meets the last one's round trips.
-constexpr double kBusyWrites = 4;
-constexpr double kMostWrites = 1024;
+constexpr std::size_t kBusyWrites = 4;
+// What is left of one write after a stay or so.
+constexpr double kFaint = 0.1;
+constexpr std::size_t kMostWanted = 1024;
 
 }  // namespace
 
 void Demand::OnWrite(KeyHash key, bool waits) {
   const auto found = waits ? keys_.try_emplace(key).first : keys_.find(key);
   if (found == keys_.end()) return;
-  found->second.writes = std::min(found->second.writes + 1, kMostWrites);
+  ++found->second.writes;
   found->second.written = true;
 }
 
@@ -25,17 +28,18 @@ std::vector<Instant> Demand::Review(const Lines& lines) {
   for (auto& [hash, key] : keys_) {
     key.wanted_through.reset();
     const bool written = std::exchange(key.written, false);
-    if (key.writes >= kBusyWrites) {
-      const auto wanted = static_cast<std::size_t>(key.writes);
+    const auto wanted = std::min(static_cast<std::size_t>(key.writes) + key.queued, kMostWanted);
+    if (wanted >= kBusyWrites && key.writes >= kFaint) {
       std::vector<Instant> first = lines.FirstInLine(hash, Role::kConsumer, wanted);
       if (first.empty()) first = lines.FirstInLine(hash, Role::kTaker, wanted);
       key.wanted_through = first.size() < wanted ? Instant::max() : first.back();
       if (written) summoned.insert(summoned.end(), first.begin(), first.end());
     }
-    // Otherwise those writes may still be waiting.
-    if (!lines.IsReady(hash)) key.writes *= kDecay;
+    key.writes *= kDecay;
   }
-  std::erase_if(keys_, [](const auto& each) { return each.second.writes < 1 / kBusyWrites; });
+  std::erase_if(keys_, [](const auto& each) {
+    return each.second.writes < kFaint && each.second.queued == 0;
+  });
   return summoned;
 }
 

@@ -22,6 +22,9 @@ class Demand {
 
   // A write that does not block has come to a key that is awaited.
   void OnWrite(KeyHash key, bool waits);
+  // Around a transaction's wait in a key's queue.
+  void OnQueued(KeyHash key) { ++keys_[key].queued; }
+  void OnLeftQueue(KeyHash key) { --keys_.at(key).queued; }
   // Call it once in each period, while it is not empty. It returns the clients to summon.
   [[nodiscard]] std::vector<Instant> Review(const Lines& lines);
 
@@ -30,12 +33,13 @@ class Demand {
 
  private:
   struct Key {
-    double writes = 0;                      // Lately.
+    double writes = 0;  // Lately.
+    std::size_t queued = 0;
     bool written = false;                   // In this period.
     std::optional<Instant> wanted_through;  // The last client that is wanted, if the key is busy.
   };
 
-  std::map<KeyHash, Key> keys_;  // Those at which a write has lately had to wait.
+  std::map<KeyHash, Key> keys_;  // Those at which something has lately had to wait.
 };
 
 }  // namespace neap::engine

@@ -24,6 +24,9 @@ constexpr Duration kSweepPause = kPrecedence / 10;
 // A sweep that has taken away this many places lets the host's other work in.
 constexpr std::size_t kPlacesSweptAtOnce = 4096;
 
+// An older host would not say in time that the client of a try that stays has gone.
+bool MayStay(const io::Runtime& runtime) { return runtime.format() >= Format::kV6; }
+
 // It stands for all of a client's places.
 Lines::Place AnyPlaceOf(Instant since) { return {.since = since}; }
 
@@ -72,7 +75,7 @@ Sleepers::Stay::~Stay() {
 void Sleepers::Stay::OnVisit(const Visit& visit, bool wrote) {
   const Uptime now = sleepers_.runtime_.Now();
   if (!until_) until_ = now + kLongestStay;
-  const bool stays = !wrote && visit.waits_on && now < *until_ &&
+  const bool stays = !wrote && visit.waits_on && now < *until_ && MayStay(sleepers_.runtime_) &&
                      sleepers_.demand_.Wants(visit.since, *visit.waits_on);
   const bool untold = stays && (untold_ || sleepers_.lines_.Find(visit.since) == nullptr);
   client_ = stays ? std::optional(visit.since) : std::nullopt;
@@ -188,6 +191,9 @@ Task<Semaphore::Permit> Sleepers::Queue(KeyHash key, Uptime until) {
     SweepSoon();
     co_return co_await queues_.try_emplace(key, 1).first->second.Acquire();
   };
+  demand_.OnQueued(key);
+  const absl::Cleanup leaving = [&] { demand_.OnLeftQueue(key); };
+  if (!summons_.pending()) summons_.Set(Duration::zero(), [this] { Summon(); });
   auto permit = co_await io::WithTimeout(runtime_, until - runtime_.Now(), acquire());
   co_return std::move(permit).value_or(nullptr);
 }
@@ -197,15 +203,9 @@ bool Sleepers::HasQueue(KeyHash key) const {
   return queue != queues_.end() && !queue->second.idle();
 }
 
-void Sleepers::OnDemand(KeyHash key, bool waits) {
-  // An older host would not say in time that the client of a try that stays has gone.
-  if (runtime_.format() < Format::kV6) return;
-  demand_.OnWrite(key, waits);
-  if (waits && !summons_.pending()) summons_.Set(Duration::zero(), [this] { Summon(); });
-}
-
 void Sleepers::Summon() {
   for (const Instant since : demand_.Review(lines_)) {
+    if (!MayStay(runtime_)) break;
     const auto vigil = vigils_.find(AnyPlaceOf(since));
     if (vigil != vigils_.end() && !vigil->second->stays) vigil->second->Wake();
   }

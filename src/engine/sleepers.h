@@ -88,8 +88,7 @@ class Sleepers {
   // again. This waits for the earlier ones. The permit is null if that time came first.
   Task<Semaphore::Permit> Queue(KeyHash key, Uptime until);
   [[nodiscard]] bool HasQueue(KeyHash key) const;
-  // See Demand::OnWrite.
-  void OnDemand(KeyHash key, bool waits);
+  void OnDemand(KeyHash key, bool waits) { demand_.OnWrite(key, waits); }
 
   // Call these in this order as a transaction takes effect: the first two if it has writes, and
   // the last if it is a try.

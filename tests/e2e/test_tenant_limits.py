@@ -145,14 +145,18 @@ def test_clients_that_never_read_or_finish_hold_bounded_memory(cluster, forwarde
 
 
 @pytest.mark.release_only
-def test_ten_thousand_connections(cluster):
+@pytest.mark.parametrize("primary", ["host-0", "host-1"])
+def test_ten_thousand_connections(cluster, primary):
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     cluster.create("crowd")
+    cluster.run("db", "move", "crowd", "--to", primary)
     before = memory_bytes(cluster, "host-0")
     clients = [log_in(cluster, "crowd") for _ in range(10_000)]
+    cluster.pause("host-2")  # So that all of the writes are in flight at once.
     for client in clients:
         client.socket.sendall(encode("INCR", "n"))
+    cluster.resume("host-2")
     assert sorted(client.read()[1] for client in clients) == list(range(1, 10_001))
     assert memory_bytes(cluster, "host-0") - before < 10_000 * 16 * KIB
     for client in clients:

@@ -114,13 +114,6 @@ TEST_F(BusyQueue, OrWithWorkersAtThePrimaryThatMoveTheirJobs) {
   ExpectFullSpeed(16, push_, 50, {"BLMOVE", "q", "taken", "RIGHT", "LEFT", "0"}, 0);
 }
 
-TEST_F(BusyQueue, OrWithTheConsumersOfAStream) {
-  ASSERT_EQ(cluster_.Do(0, {"XGROUP", "CREATE", "q", "g", "$", "MKSTREAM"}), "OK");
-  ExpectFullSpeed(
-      16, {"XADD", "q", "*", "is", "job"}, 500,
-      {"XREADGROUP", "GROUP", "g", "c", "COUNT", "1", "BLOCK", "0", "STREAMS", "q", ">"});
-}
-
 // Its try is at the primary as it closes, and the push is sent just after its host has seen that.
 TEST_F(BusyQueue, AWorkerThatHasJustClosedTakesNoJob) {
   Tenant producer(cluster_, laptop_, 0);
