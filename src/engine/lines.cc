@@ -33,6 +33,10 @@ FamilyIndex FamilyOf(KeyHash key) {
   return static_cast<FamilyIndex>(static_cast<std::uint64_t>(key) >> kFamilyShift);
 }
 
+bool Deletes(const Write& range, std::string_view key) {
+  return key >= range.entry.key && (!range.end || key < *range.end);
+}
+
 // What a mover makes ready joins the end of the queue.
 bool Lines::Turn::operator<(const Turn& other) const {
   return std::forward_as_tuple(entry, movers.size(), write, movers) <
@@ -43,8 +47,13 @@ bool Lines::Ready::HoldsUp(const KeyUse& use) const {
   return use.writes || roles.contains(Role::kTaker) || roles.contains(Role::kConsumer);
 }
 
-void Lines::Join(Instant since, const Client& client) {
+void Lines::Join(Instant since, const Client& client, const std::optional<Consumer>& consumer) {
   NEAP_CHECK(clients_.emplace(since, client).second);
+  for (std::size_t i = 0; client.role == Role::kConsumer && i < client.keys.size(); ++i) {
+    std::optional<std::string>& name = streams_[client.keys[i]];
+    if (!name && consumer) name = consumer->streams[i];
+  }
+  if (consumer) groups_[since] = consumer->group;
   for (const KeyHash key : client.keys) {
     standing_.emplace(key, client.role, since);
     if (client.destination) ++moves_[{*client.destination, key}];
@@ -55,9 +64,13 @@ void Lines::Join(Instant since, const Client& client) {
 void Lines::Leave(Instant since) {
   const auto left = clients_.extract(since);
   if (!left) return;
+  groups_.erase(since);
   const Client& client = left.mapped();
   for (const KeyHash key : client.keys) {
     standing_.erase({key, client.role, since});
+    if (client.role == Role::kConsumer && !FirstFrom(key, client.role, Instant::min())) {
+      streams_.erase(key);
+    }
     if (client.destination && --moves_.at({*client.destination, key}) == 0) {
       moves_.erase({*client.destination, key});
     }
@@ -70,6 +83,19 @@ void Lines::OnLooked(Place place) {
   if (client == nullptr || !HasYetToLook(place.key, client->role, place.since)) return;
   ready_.at(place.key).roles.at(client->role).looked.insert(place.since);
   Advance(place.key, client->role);
+}
+
+void Lines::OnGroupLooked(KeyHash key, KeyHash group) {
+  std::vector<Instant> members = YetToLook(key, Role::kConsumer, SIZE_MAX);
+  if (members.empty()) return;
+  const std::size_t others = std::erase_if(members, [&](Instant since) {
+    const auto found = groups_.find(since);
+    return found == groups_.end() || found->second != group;
+  });
+  Progress& progress = ready_.at(key).roles.at(Role::kConsumer);
+  if (others == 0) progress.next = Instant::max();
+  if (others > 0) progress.looked.insert(members.begin(), members.end());
+  Advance(key, Role::kConsumer);
 }
 
 void Lines::BeginEntry(std::optional<Instant> served, Uptime now) {
@@ -158,6 +184,25 @@ bool Lines::Awaited(KeyHash key) const {
   if (clients_.contains(kAbsentees)) return true;
   const auto first = standing_.lower_bound({key, kRoles.front(), Instant::min()});
   return (first != standing_.end() && std::get<KeyHash>(*first) == key) || IsDestination(key);
+}
+
+std::vector<KeyHash> Lines::StreamsIn(const Write& range) const {
+  std::vector<KeyHash> keys;
+  for (auto at = streams_.lower_bound(KeyHash{std::uint64_t{range.family} << kFamilyShift});
+       at != streams_.end() && FamilyOf(at->first) == range.family; ++at) {
+    if (!at->second || Deletes(range, *at->second)) keys.push_back(at->first);
+  }
+  return keys;
+}
+
+std::vector<Instant> Lines::FirstInLine(KeyHash key, Role role, std::size_t most) const {
+  std::vector<Instant> clients;
+  const Standing last(key, role, Instant::max());
+  for (auto at = standing_.lower_bound({key, role, Instant::min()});
+       at != standing_.end() && *at <= last && clients.size() < most; ++at) {
+    clients.push_back(std::get<Instant>(*at));
+  }
+  return clients;
 }
 
 bool Lines::IsDestination(KeyHash key) const {

@@ -10,6 +10,9 @@
 // A slow forwarder would so slow all. But one that has answered a call about a write gives it up no
 // sooner than AtMost(kStandBy) later, from format 5. So for other requests it is as good as an
 // answer if two machines' clocks, of which one is right, show that less than that has passed.
+//
+// The answer to a write's first call also says whether its client has gone: see host/write_order.h.
+// Of a later end the primary is told unasked, or by further calls for which nobody waits.
 #pragma once
 
 #include <limits>
@@ -40,10 +43,19 @@ struct StillWaiting {
   struct Reply {
     static constexpr std::size_t kFieldsInV4 = 0;
 
-    std::vector<std::uint64_t> withdrawn;  // Of those that arrived. They must not be logged.
+    // Their clients may have gone. One that this call is the first to name must not be logged.
+    std::vector<std::uint64_t> withdrawn;
   };
 
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
+};
+
+// From a forwarder, from format 6: the client of a write that has arrived may have gone. It comes
+// before the answer to any later call.
+struct Deserted {
+  static constexpr rpc::Type kType = 113;
+
+  std::uint64_t request = 0;
 };
 
 // On the primary. One call to a forwarder serves all the requests of a turn, of all databases.
@@ -57,29 +69,31 @@ class CallBacks {
    public:
     // The forwarder has `patience` to answer each call.
     Unlogged(CallBacks& all, replication::Commons& commons, DbId db, rpc::Channel& channel,
-             Duration patience, WriteTag tag);
+             Duration patience, WriteTag tag, Uptime late_at);
     Unlogged(const Unlogged&) = delete;
     Unlogged& operator=(const Unlogged&) = delete;
     ~Unlogged();
 
     // It must not be logged.
     [[nodiscard]] bool refused() const;
-    // Has the forwarder look for its client again. No clocks can stand in for that answer, so every
-    // request that comes meanwhile waits.
-    Task<> CallAgain(WriteTag tag);
+    // Its client may have gone since the first call was answered.
+    [[nodiscard]] bool deserted() const { return deserted_; }
 
    private:
     friend class CallBacks;
 
     CallBacks& all_;
     DbId db_;
-    std::uint64_t request_;
+    WriteTag tag_;
+    Uptime late_at_;
+    bool deserted_ = false;
     std::shared_ptr<Forwarder> forwarder_;
     std::shared_ptr<Call> call_;  // The first since it came.
   };
 
   explicit CallBacks(io::Runtime& runtime) : runtime_(runtime) {}
 
+  void OnDeserted(const rpc::Channel& channel, Deserted deserted);
   // Whether a request that comes now must call Await before it is run.
   [[nodiscard]] bool Needed(DbId db) const { return unlogged_.contains(db); }
   // `own` is the request itself, if it is a forwarded write.
