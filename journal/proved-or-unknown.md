@@ -39,7 +39,16 @@ A record that remembers no former holders, as after a rebuild, needs every host 
 A cluster where nobody runs a report has no `last_proved`; `db show` still gives each holder's noted time.
 A host that starts on an old disk and dies again can read as `on time` for up to an interval, beside a null figure. It used to read as `unknown`.
 
-**What it still can't know.** A rebuild loses the histories of folders. One that had erased the database, and was out of the cluster before the loss, is then in no list.
-Purges say that such hosts are unknown. A figure that did would be null for ever.
+**What a check then found.** A test on real processes, by a model that had not written the rule, got three false figures from its first version.
+
+| bug | the folder that was left out | now |
+| --- | --- | --- |
+| 26.90 | One that a former holder no longer found, in the seconds between a rebuild and that host's putting its history back | A listed host that has no history counts as unread |
+| 26.91 | A `files` folder that had been moved aside. The host knew, and only `db salvage` asked | The host reports its note, and purges name it too |
+| 26.92 | That of a former holder which was removed unread, after a rebuild | Open, and stated in the promise |
+
+A rebuild loses the histories of folders, and only running hosts put theirs back. So 26.92 needs a disk that goes back after it has erased the database, a removal without `--wiped`, and the loss of the catalog.
+Purges say that hosts which were removed before a rebuild are unknown. A figure that did would be null for ever. Counting every removed host until it is wiped again would cost one command for each host that a fleet has ever retired.
+The exact cure is a mark in the host's tombstone, of which every host keeps a copy, and a history of folders that is kept on disk. Neither was built.
 
 **Tests.** `AnUnreadFolder`, `OldDiskClaims`, `tests/admin/proof_test.cc` and `tests/e2e/test_shown_figures.py`. The simulation's `db show` no longer excuses a disk that had gone back, or a removed host.

@@ -95,8 +95,8 @@ Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
   DatabaseView second = co_await View(cluster, first.record);
   second.in_catalog = first.in_catalog;
   bool listed = false;
+  if (second.away.empty()) co_await AskFormerHolders(cluster, second.record, folders);
   if (second.in_catalog && MayHaveFormerHolders(second.record)) {
-    co_await AskFormerHolders(cluster, second.record, folders);
     listed = (co_await io::WithTimeout(cluster.runtime(), kQuickCall, ListUnread(cluster, folders)))
                  .has_value();
   }

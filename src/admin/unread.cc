@@ -15,6 +15,7 @@ using enum purge::Unread::Why;
 void AddIfUnread(purge::Kinship& kinship, const NodeName& host,
                  const Result<host::HostReport>& report) {
   if (!report || report->has_unread_folder) kinship.Add({host, report ? kUnreadable : kSilent});
+  if (report && report->files_replaced) kinship.Add({host, kFilesReplaced});
 }
 
 // One that takes part is a new member, which the record was read too soon to list.
@@ -55,6 +56,12 @@ Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const cata
     for (purge::Unread& folders : purge::UnreadOf(host, history, directory.Find(host) != nullptr))
       unread.insert(std::move(folders));
   }
+  if (marks.rebuilt && directory.format() >= Format::kV4) {
+    for (const auto& [name, node] : directory.nodes()) {
+      if (node.role == catalog::Role::kHost && !histories.contains(name))
+        unread.insert({name, kUntold});
+    }
+  }
   // A rebuild did without these, and their histories were lost with the catalog.
   for (const NodeName& host : marks.unheard) {
     if (directory.Find(host) == nullptr)
@@ -80,11 +87,12 @@ Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record,
                         purge::Kinship& kinship) {
   std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
   std::erase_if(hosts, [&](const NodeName& host) {
-    return !cluster.directory().Knows(host) || !kinship.MayHaveHeld(record, host);
+    return !Holds(record, host) &&
+           (!cluster.directory().Knows(host) || !kinship.MayHaveHeld(record, host));
   });
   (void)co_await ForEach(hosts.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
     Result<host::HostReport> report = co_await cluster.Call(hosts[i], host::DescribeHost{});
-    if (report) {
+    if (report && !Holds(record, hosts[i])) {
       const auto replicas = co_await cluster.Call(hosts[i], host::DescribeReplicas{{record.id}});
       if (!replicas) report = Failure(replicas.error());
       if (replicas && !replicas->empty())

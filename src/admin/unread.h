@@ -12,7 +12,7 @@ Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const cata
 // The survey's, and those of the hosts that it asked.
 void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
 
-// For a survey that asked no host: asks those that may once have held this one database.
+// For a survey that asked no host: asks those that hold this one database, or may once have.
 Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);
 
 // For a host that is about to be removed, and has no replica left. Returns its folders if it has

@@ -35,6 +35,7 @@ struct FolderReport {
 };
 
 struct HostReport {
+  static constexpr std::size_t kFieldsInV5 = 34;
   static constexpr bool kAdvisory = true;
 
   NodeName name;
@@ -71,7 +72,8 @@ struct HostReport {
   std::vector<std::string> missing_folders;  // Their ids.
   bool has_unread_folder = false;            // So it may have replicas that it does not report.
   bool frozen = false;  // It saw etcd replaced, and changes nothing there until a rebuild ends.
-  std::uint64_t strays = 0;  // Its replicas of databases that the catalog lacks.
+  std::uint64_t strays = 0;     // Its replicas of databases that the catalog lacks.
+  bool files_replaced = false;  // In one of its folders. See files_folder.h.
 };
 
 struct DescribeHost {

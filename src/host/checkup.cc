@@ -36,7 +36,13 @@ Task<> Checkup::Run() {
     co_await io::Sleep(context_.runtime, kPause);
     if (context_.failure) co_return;
     Judge(co_await Examine());
+    co_await LookForReplacedFiles();
   }
+}
+
+Task<> Checkup::LookForReplacedFiles() {
+  const auto note = co_await disk_.Open(kFilesReplaced);
+  if (note || note.error().kind == ErrorKind::kNotFound) files_replaced_ = note.has_value();
 }
 
 // A replica that takes no part is evicted at once, unless too few others are left. One that has

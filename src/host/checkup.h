@@ -28,6 +28,11 @@ class Checkup {
   // folder that the host had, so only another in its place will do.
   Task<> AwaitMended(bool stranger);
 
+  // Run does this each second.
+  Task<> LookForReplacedFiles();
+  // See files_folder.h.
+  [[nodiscard]] bool files_replaced() const { return files_replaced_; }
+
   // The latest error, while the disk counts as failing. Otherwise empty.
   [[nodiscard]] std::string trouble() const { return context_.condition.failing ? error_ : ""; }
   // Fails with kSystem once the disk has failed for so long that other hosts should take its
@@ -54,6 +59,7 @@ class Checkup {
 
   bool vanished_ = false;      // Some files have, and Refurnish has yet to succeed.
   bool probe_failed_ = false;  // And may have left its file behind.
+  bool files_replaced_ = false;
   std::uint64_t mishaps_ = 0;
   std::optional<Uptime> failing_since_;
   Uptime failed_last_{};

@@ -50,6 +50,7 @@ Task<> Wardens::MakeRoomToStart() {
   std::vector<Task<Result<>>> each;
   for (Warden& warden : wardens_) {
     if (warden.context.failure) continue;
+    scope_.Spawn(warden.checkup.LookForReplacedFiles());
     if (wardens_.size() == 1) co_return co_await warden.room.MakeRoomToStart();
     // One that hangs is given up when it is opened.
     each.push_back(io::WithTimeout(warden.context.runtime, kHopelessStall, MakeRoom(warden.room)));
@@ -143,6 +144,8 @@ void Wardens::Describe(HostReport& report) const {
       !replicas_.all_known() || std::ranges::any_of(wardens_, [](const Warden& warden) {
         return warden.context.log.set_aside().any();
       });
+  report.files_replaced = std::ranges::any_of(
+      wardens_, [](const Warden& warden) { return warden.checkup.files_replaced(); });
   for (const FolderId id : volumes_.missing()) report.missing_folders.push_back(ToString(id));
 
   for (const Warden& warden : wardens_) {

@@ -118,6 +118,7 @@ void Kinship::AddUnread(const catalog::Database& record, Elsewhere& elsewhere,
   // As a holder that is away, a host that was removed, or a former folder.
   const auto named_already = [&](const Unread& unread) {
     if (unread.why == kSilent) return Holds(record, unread.host);
+    if (unread.why == kUntold) return elsewhere.unread.contains({unread.host, kSilent});
     if (unread.why == kRemoved) return std::ranges::count(elsewhere.removed_hosts, unread.host) > 0;
     return unread.why == kLeft && elsewhere.former_folders.contains({unread.host, unread.folder});
   };

@@ -14,6 +14,7 @@ void NoteFormerHolder(catalog::Database& record, catalog::FormerHolder former) {
 }
 
 bool Unread::Concerns(const catalog::Database& record) const {
+  if (why == Why::kFilesReplaced && Holds(record, host)) return true;
   return !record.former_holders ||
          std::ranges::any_of(*record.former_holders, [this](const catalog::FormerHolder& former) {
            return former.host == host && (former.seat == seat || former.seat == 0 || seat == 0);
@@ -34,6 +35,13 @@ std::string Unread::Clause() const {
     case Why::kLeft:
       return fmt::format("{} no longer finds its data folder {}, which may once have held it", host,
                          ToString(folder));
+    case Why::kFilesReplaced:
+      return fmt::format(
+          "{} has had its folder `files` replaced. Put the old one back, or wipe it and delete the "
+          "note `files-was-replaced`",
+          host);
+    case Why::kUntold:
+      return fmt::format("{} has yet to tell the catalog which folders it has had", host);
     case Why::kUncounted:
       break;
   }

@@ -27,7 +27,9 @@ struct Unread {
     kUnreadable,
     kRemoved,
     kLeft,
-    kUncounted,  // It has found a replica, and the record has yet to list it as a holder again.
+    kUncounted,      // It has found a replica, and the record has yet to list it as a holder again.
+    kFilesReplaced,  // Its folder of run files is not the one that it had. See host/files_folder.h.
+    kUntold,  // The catalog has lost the history of its folders, and it has yet to put that back.
   };
 
   // Whether the record may have lain there.

@@ -1,6 +1,7 @@
 // A purge names the folders that once held its database, unless their hosts have just read them.
 #include "admin/sight.h"
 #include "catalog/layout.h"
+#include "host/files_folder.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -152,6 +153,31 @@ TEST_F(AnUnreadFolder, CountsIfItsHostHasMovedToACopyAndCannotSaySo) {
   StartOnACopy(0, 1);
   ASSERT_THAT(rig.Record().removed, IsEmpty());
   EXPECT_THAT(rig.Show("acme").why_unknown, HasSubstr("host-2 has yet to tell the catalog"));
+}
+
+// Bug 26.90.
+TEST_F(AnUnreadFolder, CountsFromTheMomentThatTheCatalogIsRebuilt) {
+  MoveOffAndGoBack();
+  StartOn({1});
+  LoseTheCatalog();
+  Rebuild();
+  EXPECT_THAT(rig.Show("acme").why_unknown, HasSubstr("host-2 no longer finds"));
+  // As it is until the host has noticed the rebuild.
+  const std::string key = HistoryKey();
+  ASSERT_TRUE(world.consensus().Swap({key, world.consensus().Get(key)}, {{key, {}}}).applied);
+  EXPECT_THAT(rig.Show("acme").why_unknown, HasSubstr("host-2 has yet to tell"));
+}
+
+// Bug 26.91. The simulated disks leave no such note by themselves.
+TEST_F(AnUnreadFolder, CountsIfItIsAFolderOfFilesThatWasReplaced) {
+  rig.Must(machine.disk().Create(host::kFilesReplaced));
+  world.RunFor(2s);
+  EXPECT_THAT(Named(), ElementsAre(HasSubstr("host-2 has had its folder `files` replaced")));
+  EXPECT_EQ(Reported(), Named());
+  EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+  rig.Must(machine.disk().Remove(host::kFilesReplaced));
+  world.RunFor(2s);
+  EXPECT_NE(rig.Show("acme").PurgedThrough(), purge::kUnknown);
 }
 
 TEST_F(AnUnreadFolder, ButNotIfItNeverHeldTheDatabase) {
