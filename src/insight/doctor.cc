@@ -122,6 +122,21 @@ void CheckClocks(const Survey& survey, Findings& findings) {
                "keys early.");
 }
 
+void CheckSecondClock(const Survey& survey, const Health& health, Findings& findings) {
+  if (survey.on_one_machine || health.serving() == 0) return;
+  std::map<std::string, std::vector<NodeName>> machines;
+  for (const HostView& host : survey.hosts) {
+    if (host.report) machines[MachineOf(host.node)].push_back(host.node.name);
+  }
+  if (machines.size() != 1) return;
+  const auto& [machine, hosts] = *machines.begin();
+  findings.push_back({Severity::kProblem, "machines",
+                      fmt::format("Only hosts on {} answer, so commands that need the time get "
+                                  "TRYAGAIN: it takes a second machine's clock.",
+                                  machine),
+                      "Start a host on another machine.", hosts});
+}
+
 void CheckSyncs(const Survey& survey, Findings& findings) {
   Suspects slow;
   for (const auto& [node, report, exchange, reach] : survey.hosts) {
@@ -345,15 +360,13 @@ void CheckPlacement(const Survey& survey, Findings& findings) {
       findings);
   Suspects few;
   for (const DatabaseView& view : survey.databases) {
-    const std::size_t copies = view.record.wanted.size();
-    if (view.record.dropped || copies > 2) continue;
-    few.Add(view.record.name, -static_cast<double>(copies), Severity::kWarning,
-            fmt::format("{} has {}.", view.record.name,
-                        copies == 1 ? "one copy, so losing a disk loses its data"
-                                    : "two copies, so losing a host stops it"));
+    if (view.record.dropped || view.record.wanted.size() != 2) continue;
+    few.Add(view.record.name, 0, Severity::kWarning,
+            fmt::format("{} has two copies, so losing a host stops it.", view.record.name));
   }
   few.Report(findings, "copies",
-             "Run `neap cluster set --replicas 3`, which applies to new databases.");
+             "Run `neap db set NAME --replicas 3`, and for new databases `neap cluster set "
+             "--replicas 3`.");
 }
 
 void CheckVersions(const Survey& survey, Findings& findings) {
@@ -444,6 +457,7 @@ std::vector<Finding> FindFaults(const Survey& survey, const Health& health) {
   Findings findings;
   CheckReach(survey, health, findings);
   CheckClocks(survey, findings);
+  CheckSecondClock(survey, health, findings);
   CheckSyncs(survey, findings);
   CheckFitness(survey, findings);
   CheckFolders(survey, findings);

@@ -55,8 +55,6 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 }
 
 Task<> Primary::Start(const Uptime& lease_over) {
-  if (Quorum(store_.record()) == 1)
-    co_await context_.commons.neighbours.Await(context_.commons.arbiter);
   co_await Committed(first_index_);
   const bool had_parts = co_await Replay(context_, store_, engine_);
   while (context_.runtime.Now() < lease_over) {
@@ -89,8 +87,6 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     while (paused_ || !serving() || clock_.Unsettled()) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
-      } else if (LacksCatalog()) {
-        co_await io::Sleep(context_.runtime, kTick / 2);
       } else {
         co_await readiness_.Wait();
       }
@@ -115,6 +111,11 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
 
     if (!timely) timely = co_await time.AskClocks();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
+    if (!timely && !context_.links.ExpectsAnotherClock()) {
+      co_return Fail(ErrorKind::kUnavailable,
+                     "it needs the time, and its primary, {}, hears no host on another machine",
+                     context_.self);
+    }
     if (!timely) {
       // It may have met a key that had expired, or begun a life too early.
       Rare<"replication: the clocks did not bear out a request's time">();
@@ -149,10 +150,6 @@ Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)>
 Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
   while (!started_) co_await readiness_.Wait();
   co_await Committed(Log(false, {}));  // A deposed primary gets no further.
-  if (const std::optional<Beat> mark = confirmations_.Mark(); mark && followers_.Alone()) {
-    confirmations_.Ask(*mark);
-    while (!confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
-  }
   co_return co_await work(engine_);
 }
 
@@ -189,13 +186,31 @@ LogIndex Primary::Log(Entry entry) {
 
 // All the entries of one turn of the loop go to the disk and to the backups together.
 void Primary::Dispatch() {
-  const Uptime now = context_.runtime.Now();
-  store_.Persist(cutter_.Release(store_.history(), store_.persisted(), now));
+  store_.Persist(cutter_.Release(store_.history(), StoredBySlowest(), store_.persisted(),
+                                 context_.runtime.Now()));
   for (Follower& follower : followers_) follower.Send();
-  if (store_.persisted() < last().index) dispatch_.Set(cutter_.Pause(now), [this] { Dispatch(); });
+  DispatchRest();
+}
+
+void Primary::DispatchRest() {
+  if (dispatch_.pending() || store_.persisted() == last().index ||
+      !cutter_.HasNext(store_.history(), StoredBySlowest(), store_.persisted())) {
+    return;
+  }
+  dispatch_.Set(cutter_.Pause(context_.runtime.Now()), [this] { Dispatch(); });
+}
+
+// Not the commit: that may wait for a follower that is catching up, which needs every entry.
+LogIndex Primary::StoredBySlowest() const {
+  LogIndex stored = store_.held();
+  for (const Follower& follower : followers_) {
+    if (follower.required && follower.sound()) stored = std::min(stored, follower.held());
+  }
+  return stored;
 }
 
 void Primary::Advance() {
+  DispatchRest();
   const LogIndex held = std::min(store_.held(), followers_.Held());
   // An inherited entry could still lose to a later epoch's, until one of this epoch follows it.
   if (held < first_index_ || held <= store_.history().committed()) return;
@@ -227,13 +242,7 @@ Task<Result<>> Primary::Commit(engine::Edit edit) {
 
 void Primary::OnRecord() {
   membership_.Wake();
-  if (!started_) return;
-  engine_.OnSettings();
-  // No other clock has checked the time that a purge goes by, so a restart must not go back on it.
-  const Instant purge = store_.record().settings.purge_before;
-  if (store_.record().wanted.size() == 1 && !paused_ && logged_time() < purge && purge <= Now()) {
-    Log(false, {});
-  }
+  if (started_) engine_.OnSettings();
 }
 
 void Primary::OnAck(const rpc::Channel& channel, const Ack& ack) {
@@ -255,6 +264,7 @@ void Primary::OnFollowerChanged() {
   });
   abandoned_ = followed ? Uptime::max() : std::min(abandoned_, context_.runtime.Now());
   if (started_ && ShortOfSpace()) engine_.OnShortOfSpace();
+  DispatchRest();
   membership_.Wake();
   followers_.Wake();
   confirmations_.Review();
@@ -307,6 +317,7 @@ bool Primary::FinishJobs() {
 Task<bool> Primary::Pause() {
   paused_ = true;
   cutter_.set_crowded(false);
+  DispatchRest();
   engine_.PutDownLines();
   requests_.TurnAway();
   const LogIndex in_flight = last().index;
@@ -378,12 +389,10 @@ std::uint64_t Primary::CeilingBytes() const {
 }
 
 std::string Primary::Obstacle() const {
-  if (followers_.Alone() && (LacksCatalog() || confirmations_.awaited())) {
-    return fmt::format("its only replica, on {}, is waiting for the catalog", context_.self);
-  }
-  if (followers_.Alone() && followers_.AwaitsAClock()) {
-    return fmt::format("its only replica, on {}, is waiting for another machine's clock",
-                       context_.self);
+  if (followers_.begin() == followers_.end()) {
+    return fmt::format(
+        "its only replica is on {}, and it needs a second host, with room for a copy",
+        context_.self);
   }
   std::vector<NodeName> awaited;
   for (const Follower& follower : followers_) {

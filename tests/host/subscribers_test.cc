@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "tests/host/every_clock.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -29,6 +30,13 @@ class Subscribers : public ::testing::Test {
   // The forwarder then hears of messages well after their publishers have been answered.
   void SlowTheForwarder() {
     cluster_.machine(kForwarder).network().conditions().latency = {20ms, 30ms};
+  }
+
+  void LeapAndPublish() {
+    SetEveryClocksError(cluster_, 4, 10min);
+    world_.RunFor(3s);  // Until the step is believed.
+    ASSERT_EQ(Publish("news", "missed"), "0");
+    SetEveryClocksError(cluster_, 4, 0s);
   }
 
   Cluster cluster_{4};
@@ -94,13 +102,12 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
     cluster_.Start(host, options);
     world_.RunFor(20s);
   }
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
+  world_.consensus().SetOwnClock(false);
+  cluster_.MoveWorker("host-0:9");
+  world_.RunFor(1s);
   Tenant& subscriber = Subscribe("news");
   world_.RunFor(1s);
-  cluster_.machine(0).runtime().SetClockError(10min);
-  ASSERT_EQ(Publish("news", "missed"), "0");
-  cluster_.machine(0).runtime().SetClockError(0s);
+  LeapAndPublish();
   EXPECT_EQ(subscriber.Receive(30s), "(closed)");
   Tenant& again = Subscribe("news");
   world_.RunFor(2min);
@@ -137,12 +144,10 @@ TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
 }
 
 TEST_P(NewSubscribers, OneIsClosedIfTheOnlyClockLeapt) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
   Tenant& subscriber = BeginToSubscribe();
-  cluster_.machine(0).runtime().SetClockError(10min);
-  ASSERT_EQ(Publish("news", "missed"), "0");
-  cluster_.machine(0).runtime().SetClockError(0s);
+  cluster_.machine(kForwarder).runtime().Pause();  // So that it has yet to confirm.
+  LeapAndPublish();
+  cluster_.machine(kForwarder).runtime().Resume();
   EXPECT_EQ(HeardAfterConfirmation(subscriber), "(closed)");
 }
 
