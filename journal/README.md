@@ -47,6 +47,8 @@ The [manual](../README.md#manual) has the current ones.
 | [Failing hosts](failing-hosts.md) | A host judges its own disk and speed, and steps aside | Write p99 returns to its usual value beside a host that runs a tenth of the time |
 | [Placement](placement.md) | One cost for both count and bytes, and few peers for each host | Even hosts on a fleet of very uneven tenants |
 | [The etcd client](etcd-client.md) | Batch swaps into shared transactions | 2,000 swaps in 0.19 s, from 0.67 |
+| [Old folders of etcd](etcd-old-folders.md) | A member has the others commit an entry before it starts, or else only the longest logs start | An old folder undoes no failover, for a second more at a restart of all |
+| [Two replicas at least](two-replicas-at-least.md) | Remove the mode with one replica, instead of guarding it again | Four ways to lose writes are gone, with 430 lines |
 | [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
 | [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
 | [Costs of a fleet](costs-of-a-fleet.md) | Gather failed logins, keep the list of nodes on disk, and watch in a ring | A restart lists as many keys as there are hosts, not their square |
@@ -80,6 +82,8 @@ The [manual](../README.md#manual) has the current ones.
 | [Unread folders](unread-folders.md) | A record remembers the folders that it has left, and a purge names those that nobody has read | "Every copy" is not said beside a copied, unreadable or silent folder |
 | [One clock](one-clock.md) | Keep expiries as times of day, give the log's time an offset, and log a mark of the clock before using it | A fast clock that is put right shortens no life, and leaves no false claim |
 | [Two clocks](two-clocks.md) | Let the time since boot say which clock is wrong; fence forwards by a lease | A time to live neither stops nor ends early |
+| [One machine or several](one-machine-or-several.md) | The kind of cluster follows from its addresses. In one of several machines, each reply that rests on the time needs a second one's clock | No key ends early by one wrong clock |
+| [Proved or unknown](proved-or-unknown.md) | `purged_through` rests only on folders that have just been read, and `last_proved` keeps the history | Three open bugs end, and the guards of five earlier fixes go |
 | [The object store](object-store.md) | Whole objects of bounded size, one try for each call, and nothing absent on a guess | No upload can leave bytes that a listing doesn't show |
 | [RDB files](rdb-files.md) | One reader for every encoding, and a writer of the plainest | Samples from six real servers read as those servers describe them |
 
@@ -103,7 +107,9 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 13.x, 14.x | faults under load, and ordinary use that was slow or stuck |
 | 15.x to 17.x | found in [work that has not been released](refused-work.md) |
 | 20.x | found in 0.4 |
-| 21.x to 23.x | found while those were being fixed |
+| 21.x to 24.x | found while those were being fixed |
+| 25.x | found in 0.5, and in the work that it had left out |
+| 26.x | found while those were being fixed |
 
 ## Checking
 
@@ -119,6 +125,9 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |
 | [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md), [the last checks](last-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
+| [Checks of the roots: crowds](checks-of-the-roots-crowds.md), [the audit](checks-of-the-roots-audit.md) | New readers try each rule of 0.6, with thousands of clients, slow links and old disks | Losses in the new rules, before they were merged |
+| [Four bugs that were said to have no fix](limits-with-no-fix.md) | Read each argument as one who doubts it | Three stand. That for 12.120 falls |
+| [A quick CI](quick-ci.md) | Share builds, and move the long checks to a soak | The page has every run |
 | [A strict audit](strict-audit.md) | Call nothing held that was not exercised, and judge by the promised figures | 104 of 145 promises are tried, and the rest name their tests |
 | [The weakened promises](weakened-promises.md) | Read each exception again | A verdict on each of 22 |
 | [An ideal scheduler](ideal-scheduler.md) | Let it take over the runs that miss their aims | It meets them all, so those are bugs |
