@@ -150,7 +150,7 @@ Task<Result<>> Host::Enlist() {
   NEAP_CO_TRY(co_await catalog::AwaitNotOld(runtime_, catalog_.consensus()));
   NEAP_CO_TRY(co_await enlistment_.Begin());
   co_await roll_call_.Call(listening_);
-  co_await DisqualifyOldOnlyReplicas(replicas_, listening_);
+  co_await DisqualifyOldOnlyReplicas(replicas_, listening_, !volumes_.missing().empty());
   replicas_.FollowCatalog();
   scope_.Spawn(roll_call_.Keep());
   co_await listening_.Get();

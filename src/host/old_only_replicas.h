@@ -6,8 +6,10 @@
 
 namespace neap::host {
 
-// Call it before the replicas follow the catalog, which it waits for. One that falls short of the
-// note then leads only by `db accept-loss`. `opened` is set once the folders have been read.
-Task<> DisqualifyOldOnlyReplicas(replication::Replicas& replicas, Promise<bool> opened);
+// Call it before the replicas follow the catalog, which it waits for. If one falls short of the
+// note, all of the host's count as unsound. `opened` is set once the folders have been read. With
+// `folder_missing`, a replica that is not found may lie there.
+Task<> DisqualifyOldOnlyReplicas(replication::Replicas& replicas, Promise<bool> opened,
+                                 bool folder_missing);
 
 }  // namespace neap::host

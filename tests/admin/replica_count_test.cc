@@ -139,14 +139,15 @@ class StoredWithOneReplica : public ReplicaCount {
   }
 
   // As version 0.5 did.
-  void NoteTheLogsEnd() {
+  void NoteTheLogsEnd(DbId db = Rig::kDb) {
     struct LogEnd {
       DbId db{};
       replication::Position committed;
     };
-    const std::vector<LogEnd> ends{{Rig::kDb, rig.replica(0).store().history().last()}};
+    const std::vector<LogEnd> ends{{db, rig.replica(0).store().history().last()}};
     const std::string key = catalog::layout::kLogEnds + rig.machine(0).name();
-    world.consensus().Swap({key, {}}, {{key, catalog::layout::ToValue(ends)}});
+    world.consensus().Swap({key, world.consensus().Get(key)},
+                           {{key, catalog::layout::ToValue(ends)}});
   }
   void RestartOn(const sim::Disk::Image& folder) {
     rig.machine(0).LosePower();
@@ -179,6 +180,23 @@ TEST_F(StoredWithOneReplica, OrUntilItsLossIsAccepted) {
   RestartOn(rig.machine(0).disk().TakeImage());
   EXPECT_EQ(rig.Do(0, {"GET", "last"}), "(nil)");
   ExpectWhole();
+}
+
+// Only the last eight to be written were noted.
+TEST_F(StoredWithOneReplica, SoDoesOneThatIsNotNotedBesideOneThatTheFolderLacks) {
+  catalog::Database later = rig.Record();
+  NoteTheLogsEnd(later.id = DbId{2});
+  rig.machine(0).LosePower();
+  rig.Must(rig.admin().catalog().Create({.id = later.id,
+                                         .name = "later",
+                                         .settings = later.settings,
+                                         .wanted = later.wanted,
+                                         .config = later.config}));
+  RestartOn(old_copy);
+  StartTheOthers();
+  rig.Must(DropDatabase(rig.admin(), later.id));
+  RestartOn(rig.machine(0).disk().TakeImage());
+  EXPECT_THAT(rig.Do(0, {"GET", "last"}), StartsWith("-TRYAGAIN"));
 }
 
 TEST_F(StoredWithOneReplica, ServesNothingUntilItHasASecond) {

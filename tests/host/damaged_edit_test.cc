@@ -131,7 +131,8 @@ TEST_P(DamagedEdit, IsKeptWithTheWritesAfterItByADatabaseThatHadOneReplica) {
   for (const std::size_t host : {0, 1, 2}) cluster.machine(host).LosePower();
   for (const std::size_t host : {1, 2}) cluster.machine(host).disk().Restore({});
   cluster.Change([](auto& record) { record.wanted = record.config.in_sync = {"host-0"}; });
-  cluster.machine(0).disk().FlipBit(path, 0);
+  // One flipped bit would be mended.
+  for (std::size_t at = 0; at < 64; ++at) cluster.machine(0).disk().FlipBit(path, at, at % 8);
   world.Heal();
   for (const std::size_t host : {0, 1, 2}) cluster.Start(host);
   world.RunFor(kRecovery);
