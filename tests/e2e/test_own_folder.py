@@ -133,12 +133,20 @@ def test_a_file_that_is_copied_in_just_before_the_hosts_write_is_left_whole(
 @pytest.mark.parametrize("late", ["log", "checkpoints"])
 def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_cluster, late):
     cluster = start_cluster("--hosts", 2)
-    client = cluster.create("acme")
+    cluster.create("acme")
+    peer = cluster.dir / "host-1"
+    cluster.kill("host-1")
+    before_the_writes = shutil.copytree(peer, cluster.dir / "older")
+    cluster.up()
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    client = cluster.redis("acme")
     client.set("flushed", "value")
     cluster.run("db", "purge", "acme", "--wait")
     client.set("logged", "value")
     folder = Path(cluster.node("host-0")["dir"])
     stop_with_the_only_copy(cluster)
+    for part in ("log", "checkpoints", "files"):  # A witness, so host-0 needs no override.
+        shutil.copytree(before_the_writes / part, peer / part)
     rest = shutil.move(folder / late, folder.with_name("rest"))
     arrived = {path: content for path, content in contents(folder).items()
                if path.parent.name in ("log", "checkpoints", "files")}
@@ -167,7 +175,7 @@ def test_a_host_that_starts_in_the_middle_of_a_move_loses_none_of_it(start_clust
             path.unlink()
     assert arrived.items() <= contents(folder).items()
     cluster.up()
-    assert what_host_0_has(cluster).mget("flushed", "logged") == [b"value", b"value"]
+    assert cluster.redis("acme").mget("flushed", "logged") == [b"value", b"value"]
 
 
 def test_a_folder_whose_log_was_whole_needs_only_the_rest_of_its_files(start_cluster):

@@ -219,9 +219,9 @@ Task<Result<>> Operator::ChangeSettings(const Tenant& tenant) {
 // TidyUp puts the number back.
 Task<Result<>> Operator::ChangeReplicas(const Tenant& tenant) {
   const std::size_t most = std::min<std::size_t>(cluster_.hosts().size(), kMostReplicas);
-  changed_replicas_ = true;
   const auto replicas =
       static_cast<std::uint32_t>(catalog::kLeastReplicas + random_.Below(most - 1));
+  asked_for_two_ |= replicas == 2;
   NEAP_CO_TRY(co_await desk_.Run(
       fmt::format("db set {} --replicas {}", tenant.name, replicas), [&](Session& session) {
         return admin::ChangeDatabase(session, tenant.name, {.replicas = replicas});
@@ -379,7 +379,7 @@ Task<Result<>> Operator::TidyUp() {
     }));
   }
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(co_await PutReplicasBack(tenant));
-  changed_replicas_ = false;
+  asked_for_two_ = false;
   for (const Node* host : cluster_.hosts()) {
     if (!host->destroyed) continue;
     NEAP_CO_TRY(co_await desk_.Insist("host remove " + host->name(),

@@ -28,7 +28,7 @@ class Operator {
   void AcceptLossIfStuck(Node& victim);
   Task<Result<>> SetPoolPaused(bool paused);
   [[nodiscard]] bool may_have_paused_pool() const { return pausing_; }
-  [[nodiscard]] bool may_have_changed_replicas() const { return changed_replicas_; }
+  [[nodiscard]] bool may_have_left_two_replicas() const { return asked_for_two_; }
 
   // The first wrong thing that a command did or said.
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
@@ -68,7 +68,7 @@ class Operator {
   std::vector<Chore> repertoire_;
   int copies_ = 0;
   bool pausing_ = false;  // And it has not been resumed since the commands stopped.
-  bool changed_replicas_ = false;
+  bool asked_for_two_ = false;
   std::set<std::string> kept_;    // Copies that were finished, and not dropped.
   std::set<std::string> doomed_;  // Copies that were put back in the catalog by an override.
   Result<> verdict_;

@@ -112,7 +112,7 @@ class Trial {
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
         !cluster_.catalog_lost && std::ranges::none_of(cluster_.hosts(), &Node::NeedsOperator) &&
-        ((setup_.cluster.replicas >= 3 && !operator_.may_have_changed_replicas()) ||
+        ((setup_.cluster.replicas >= 3 && !operator_.may_have_left_two_replicas()) ||
          std::ranges::none_of(cluster_.hosts(), &Node::destroyed));
     if (unaided) NEAP_TRY(Serves());
     cluster_.SetTended(true);
