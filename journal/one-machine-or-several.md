@@ -51,3 +51,4 @@ Nothing new runs for a request, but for one look at the links for each read by l
 `Arbiter::AskWorker`, `AwaitFirstHearing` and `WorkersLead`; `Neighbours::Await` and `LastLead`; `Source::kOneHost`; `OwnClock`'s error; `DatabaseTime::Vouch`; and the steps of a clock that counted only until another agreed.
 
 **Tests.** `TheLastMachine`, `ReplicasOnOneMachine`, `StandstillOfAllReplicas` and `RandomStandstillsOfAllReplicas` in `tests/host/standstill_test.cc`, and `tests/admin/machines_test.cc`.
+With the refusal taken out again, and only hosts counted, 13 of 21 such tests fail. The random simulation has no two hosts on one machine, which is why it missed all of this.

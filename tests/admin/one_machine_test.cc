@@ -401,12 +401,14 @@ TEST_F(AFastClockThatStandsStillUntilItIsRight, ButLeavesNoneOnceThereIsASecondM
   SetError(15s);
   Reboot();
   std::ignore = ClaimIsTrue();
+  RecordFigure();
   EXPECT_TRUE(rig.Show("acme").on_one_machine);
   rig.machine(4).Kill();
   rig.Start(4);
   rig.world().RunFor(5s);
   EXPECT_FALSE(rig.Show("acme").on_one_machine);
   EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+  EXPECT_LE(MostClaimed(), deleted_);
   ExpectExactLives();
   ExpectAPurgeToEndTheDoubt();
 }

@@ -145,6 +145,13 @@ class OneWrongClock : public ::testing::Test {
     ++boot_;
     StartAll();
   }
+  // The latest of the figures, since the one that is shown is unknown while a host is away.
+  Instant MostClaimed() {
+    const DatabaseView view = rig.Show("acme");
+    const purge::Account account = view.Account();
+    return std::max({view.PurgedThrough(), account.Through(),
+                     account.LastProved().value_or(catalog::PurgeProof{}).purged_through});
+  }
   void ExpectIdle() {
     rig.world().RunFor(20s);
     const LogIndex before = rig.replica(0).store().history().last().index;

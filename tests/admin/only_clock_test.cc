@@ -32,9 +32,7 @@ class TheOnlyClock : public OneWrongClock {
     ASSERT_EQ(rig.Do(0, {"SET", "k", "v"}), "OK");
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   }
-  bool Sound() {
-    return rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
-  }
+  bool Sound() { return MostClaimed() <= deleted_ || rig.Search("a-doomed-value").empty(); }
 
   Format format_ = kNewestFormat;
   Instant deleted_;
