@@ -181,7 +181,7 @@ TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfADatabaseThatIsAway) {
   Rest();
   DeleteASecret();
   for (const std::size_t host : {0, 1, 2}) rig.machine(host).Kill();
-  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  EXPECT_FALSE(rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)));
   for (const std::size_t host : {0, 1, 2}) rig.Start(host);
   rig.world().RunFor(20s);
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());

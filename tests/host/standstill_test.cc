@@ -518,12 +518,14 @@ TEST_P(TheLastMachine, ExpiresNothingByALeap) {
   ExpectTheSessionOnceAHostIsBack();
 }
 
-TEST_P(TheLastMachine, NorIfItStartsWithThatClockAndNobodyCanOutvoteIt) {
-  cluster.worker().Kill();
-  world.consensus().SetOwnClock(false);
-  RestartTheMachine(1h);
-  for (int i = 0; i < 100; ++i, world.RunFor(300ms)) {
-    ASSERT_THAT(cluster.Do(0, {"GET", "session"}), HasSubstr("TRYAGAIN"));
+TEST_P(TheLastMachine, NorIfItStartsWithThatClockWhetherOrNotItIsOutvoted) {
+  for (const bool outvoted : {true, false}) {
+    if (!outvoted) cluster.worker().Kill();
+    world.consensus().SetOwnClock(outvoted);
+    RestartTheMachine(1h);
+    for (int i = 0; i < 100; ++i, world.RunFor(300ms)) {
+      ASSERT_THAT(cluster.Do(0, {"GET", "session"}), HasSubstr("TRYAGAIN")) << outvoted;
+    }
   }
   runtime(0).SetClockError(0s);
   ExpectTheSessionOnceAHostIsBack();
@@ -552,10 +554,12 @@ TEST_P(TheLastMachine, StillEndsAndPurgesKeysOnTime) {
 INSTANTIATE_TEST_SUITE_P(OthersRemoved, TheLastMachine, testing::Bool());
 
 TEST(ReplicasOnOneMachine, ServeAgainOnceALastNeighbourThatDiedWithAFastClockIsBack) {
-  for (const Duration error : {Duration(500ms), Duration(1h)}) {
+  for (const bool outvoted : {false, true}) {
+    SCOPED_TRACE(outvoted);
     Scene scene(3, Replicas::kOneMachine);
     scene.Prepare(30min);
-    scene.runtime(1).SetClockError(error);
+    if (!outvoted) scene.cluster.machine(2).Kill();
+    scene.runtime(1).SetClockError(outvoted ? Duration(1h) : Duration(500ms));
     scene.world.RunFor(4s);
     for (const std::size_t host : {1, 2}) scene.cluster.machine(host).Kill();
     scene.world.RunFor(15s);
