@@ -181,7 +181,7 @@ TEST_F(OneWrongClock, IsNoReasonToRefuseAPurgeOfADatabaseThatIsAway) {
   Rest();
   DeleteASecret();
   for (const std::size_t host : {0, 1, 2}) rig.machine(host).Kill();
-  std::ignore = rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false));
+  EXPECT_FALSE(rig.world().Run(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)));
   for (const std::size_t host : {0, 1, 2}) rig.Start(host);
   rig.world().RunFor(20s);
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
@@ -243,11 +243,11 @@ class AFastClockOfSeveral : public OneWrongClock {
     for (const std::size_t host : {0, 1}) rig.machine(host).runtime().Resume();
     SetError(0s);
     rig.world().RunFor(30s);
-    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    EXPECT_LE(MostClaimed(), deleted);
     if (alone) rig.Start(2);
     rig.world().RunFor(30s);
     ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    EXPECT_LE(MostClaimed(), deleted);
     const Instant asked = rig.world().WallTime();
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
     EXPECT_GE(rig.Show("acme").PurgedThrough(), asked - 100ms);
