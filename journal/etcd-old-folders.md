@@ -23,6 +23,7 @@ it sets its data aside and joins under a new id. It does the same if etcd does n
 
 1. It hears so many members with data that every majority has two among them, or else all members. One of those has every committed entry.
 2. It starts only if fewer than a majority run or have longer logs. So at most a bare majority runs, every election needs all of them, and the longest log refuses any that is shorter.
+   Empty members count toward that majority only if those that run list them.
 3. If a member is silent, a vote that left no entry must be remembered by one of those that start.
 4. It says that it is starting *before* the round of questions on which it starts, and before it has an entry committed.
 
@@ -67,15 +68,17 @@ The operator can end the wait without a rebuild, by starting the third empty. An
 | Stale answers are harmless, since ranks do not change | One seed in a million. A member paused in mid-round started on answers from before a whole quorum's life | Clause 4 |
 | A member that has voted in a term closes that term | Ten seeds in a million, with four members. Raft repeats a vote for the same candidate, so a winner that had gone back won again | A waiting member that has been voted for in a term beyond its own is known to be old, and all must be heard |
 | An election is rarely under way when all stop, so then all five may be needed | On real processes, after SIGTERM, 2 restarts of 7 hung: a leader that stops passes its place on | Among equal logs the later vote goes first. Then 0 of 7 |
+| So whoever is known to be old must keep all waiting | The test of five hung twice in five runs, when the old member had since led | Only a vote that left no entry counts |
 | A member whose etcd keeps exiting blocks five for ever, so it should rest | That was built, and its test passed without it: the others start while it is silent | Taken out |
 
 The final rule passed a million seeds each with three, four and five members. The model finds the loss if clause 1, 2 or 4 is weakened. It did not find one without clause 3, which rests on the argument and on a table of cases.
 
-A test by a model that had not written the code then found three more.
+A test by a model that had not written the code then found four more.
 
 - **26.93, a loss.** After `etcd replace`, members whose files still named the old machine counted it as heard. The steps now copy those files first, and an old machine that learns of its successor refuses to run from then on.
 - **26.94, an outage** from the same cause: they waited for the old address. Their log now names the member that they don't know. Taking the members from etcd's log was weighed. But after a snapshot it can't tell a config that is stale from one that `--majority-lost` has just rewritten.
 - **26.95, an outage.** Of three, a member whose etcd keeps exiting can hold up the others. It may have the only copy of an entry, so it is treated as one that is away: the operator empties its folder.
+- **26.96, a loss.** In a power loss between `init` and the joining of two new members, the configs said five and etcd had three. So all three started, and two of them were a quorum. Hence the last line of clause 2. The model has no changes of members, so a table of cases tests it.
 
 ## What is left
 

@@ -8,7 +8,7 @@ A member that went back while its leader stayed panicked at every start.
 
 **Wrong guess.** At first this was taken to cost only changes of the catalog, and to have no cure, since to the member it looks like a plain restart.
 
-**Fix.** A member with data waits until the others show that it is safe to start. [The decision](../etcd-old-folders.md) has the rule, its cost, and 26.93 to 26.95, which were found in it.
+**Fix.** A member with data waits until the others show that it is safe to start. [The decision](../etcd-old-folders.md) has the rule, its cost, and 26.93 to 26.96, which were found in it.
 An only member has nobody to ask. So `init` takes one only for a cluster on one machine, `doctor` names any other, and `init` now adds members.
 
 A lone member that adds a second has no quorum until that one starts. The join used to read the members from a quorum, so it would have hung there.

@@ -28,6 +28,8 @@ Standing Waits(std::uint64_t index, std::uint64_t term = 2) {
   return {State::kWaits, term, index, term, 0, kId};
 }
 
+Standing Lists(std::size_t members) { return {.state = State::kRuns, .listed = members}; }
+
 Turn TheRule(const std::vector<Standing>& members, std::size_t own) {
   return DecideTurn(members, own);
 }
@@ -59,6 +61,17 @@ TEST(EtcdStartRule, AVoteThatLeftNoEntryMustBeAmongThoseThatStart) {
             Turn::kStartWithoutSome);
   // It would vote again for the one that it chose, which has forgotten that.
   EXPECT_EQ(TurnOfFirst({voter(9, kId), Waits(9), kRuns, kRuns, kSilent}), Turn::kHearMore);
+  const Standing has_its_entries{State::kWaits, 3, 9, 3, kId, kId + 1};
+  EXPECT_EQ(TurnOfFirst({has_its_entries, Waits(9), kRuns, kRuns, kSilent}),
+            Turn::kStartWithoutSome);
+}
+
+TEST(EtcdStartRule, EmptyMembersMayNotBeMembersYet) {
+  EXPECT_EQ(TurnOfFirst({Waits(8), Waits(9), Waits(7), kEmpty, kEmpty}), Turn::kStart);
+  EXPECT_EQ(TurnOfFirst({Waits(7), Waits(9), Waits(8), kEmpty, kEmpty}), Turn::kFollow);
+  EXPECT_EQ(TurnOfFirst({Waits(7), Lists(3), Lists(3), kEmpty, kEmpty}), Turn::kFollow);
+  EXPECT_EQ(TurnOfFirst({Waits(7), Lists(3), Lists(5), kEmpty, kEmpty}), Turn::kFollow);
+  EXPECT_EQ(TurnOfFirst({Waits(7), Lists(5), Lists(5), kEmpty, kEmpty}), Turn::kStart);
 }
 
 TEST(EtcdStartRule, MembersWithoutThisEtcdsDataCountOnlyOnceAllAreHeard) {
@@ -177,7 +190,8 @@ class Model {
 
   [[nodiscard]] Standing StandingOf(std::size_t who, std::size_t asker) const {
     const Member& member = members_[who];
-    if (member.phase != Phase::kWaits) return member.phase == Phase::kRuns ? kRuns : kSilent;
+    if (member.phase == Phase::kDown) return kSilent;
+    if (member.phase == Phase::kRuns) return Lists(members_.size());
     if (member.empty) return kEmpty;
     if (says_that_it_starts && who != asker && (member.proposed_after || member.has_turn))
       return kRuns;
@@ -200,7 +214,9 @@ class Model {
     if (member.proposed_after && Chance(50)) {
       if (CommittedAfter(*std::exchange(member.proposed_after, std::nullopt))) return Start(who);
     } else if (!member.proposed_after && CommittedAfter(member.stopped_at) && Chance(50)) {
-      member.proposed_after = serial_;
+      // It does so once it has read from a quorum, though in a storm that may be gone by now.
+      const std::size_t running = std::ranges::count(members_, Phase::kRuns, &Member::phase);
+      if (reach_percent < 100 || running >= majority()) member.proposed_after = serial_;
     }
     if (member.empty) return;
     std::vector<Standing> answers;

@@ -366,10 +366,11 @@ def test_a_name_whose_first_address_is_silent_is_reached_at_its_second(start_clu
             env=os.environ | {"LD_PRELOAD": str(tmp_path / "resolver.so")}).returncode == 0)
 
 
-def test_two_of_five_members_come_back_empty(start_cluster):
+@pytest.mark.parametrize("stopped", [[], ["etcd"]], ids=["alone", "with_the_others"])
+def test_two_of_five_members_come_back_empty(start_cluster, stopped):
     cluster = start_cluster("--etcd-members", 5, "--workers", 0)
     cluster.create("acme")
-    cluster.kill("etcd-0", "etcd-1")
+    cluster.kill("etcd-0", "etcd-1", *stopped)
     for member in ("etcd-0", "etcd-1"):
         shutil.rmtree(cluster.node(member)["dir"])
     cluster.up()

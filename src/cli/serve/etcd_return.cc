@@ -130,7 +130,8 @@ class Returning {
     if (IsForeign(answer.roster->cluster)) return {State::kForeign};
     const Uptime until =
         may_lead_until_.try_emplace(peer, runtime_.Now() + kStepDownLimit).first->second;
-    return {runtime_.Now() >= until ? State::kRuns : State::kSilent};
+    if (runtime_.Now() < until) return {State::kSilent};
+    return {.state = State::kRuns, .listed = answer.roster->members.size()};
   }
 
   Task<> Remind() {

@@ -1,6 +1,7 @@
 #include "cli/serve/etcd_start_rule.h"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 
 namespace neap::cli {
@@ -14,11 +15,25 @@ std::uint64_t ClosedTerm(const Standing& member) {
   return open ? member.term - 1 : std::max(member.term, member.last_term);
 }
 
-// A candidate stores its term before it asks for votes.
+// A candidate stores its term before it asks for votes. A voter that has its entries too would not
+// vote for it again.
 bool HasForgottenItsCampaign(const Standing& member, std::span<const Standing> members) {
   return std::ranges::any_of(members, [&](const Standing& voter) {
-    return voter.vote == member.id && voter.term > member.term;
+    return voter.vote == member.id && voter.term > std::max(member.term, voter.last_term);
   });
+}
+
+// How many members etcd has at least. Those with none of its data may be yet to be added, and its
+// quorum is then smaller. Only those that run can tell.
+std::size_t CountListed(std::span<const Standing> members) {
+  std::size_t known = 0;
+  std::optional<std::size_t> believed;
+  for (const Standing& member : members) {
+    if (member.state != State::kEmpty && member.state != State::kForeign) ++known;
+    if (member.state == State::kRuns)
+      believed = std::min(member.listed, believed.value_or(members.size()));
+  }
+  return std::max(known, believed.value_or(0));
 }
 
 }  // namespace
@@ -47,7 +62,7 @@ Turn DecideTurn(std::span<const Standing> members, std::size_t own) {
     }
     term_may_recur |= HasForgottenItsCampaign(members[other], members);
   }
-  if (ahead >= majority || count(State::kForeign) >= majority) return Turn::kFollow;
+  if (ahead > CountListed(members) / 2 || count(State::kForeign) >= majority) return Turn::kFollow;
   if (count(State::kSilent) == 0) return Turn::kStart;
 
   // Every majority must have two members among those with data, since one of them may be old.

@@ -34,6 +34,7 @@ struct Standing {
   std::uint64_t term = 0;  // The latest that it has seen.
   std::uint64_t vote = 0;  // The id that it voted for in that term, if any.
   std::uint64_t id = 0;
+  std::size_t listed = 0;  // If it runs: how many members it believes that there are.
 };
 
 enum class Turn : std::uint8_t {
