@@ -75,9 +75,8 @@ class Catalog {
                              std::vector<io::Consensus::Item> conditions = {});
   // Reads, changes and swaps, until that applies or the change changes nothing.
   Task<Result<Database>> Update(DbId id, Change<Database> change);
-  // The same, for a change that rests on what hosts have said of their disks since these `starts`
-  // were read. One that has started again may be on an older disk, and has compared that only with
-  // the record as it was. So then nothing changes, however late the swap comes, and this is absent.
+  // The same, for a change that is made on behalf of these `starts`. If one of their hosts has
+  // started again, nothing changes, however late the swap comes, and this is absent.
   Task<Result<std::optional<Database>>> UpdateUnlessRestarted(DbId id, Starts starts,
                                                               Change<Database> change);
 
@@ -94,6 +93,8 @@ class Catalog {
   // has a later version. It first raises the cluster's format to this process's, which is how a new
   // catalog gets one.
   Task<Result<>> Register(Node node);
+  // Those that have not been removed.
+  Task<Result<std::map<NodeName, Node>>> ListNodes();
   // For a rebuild: stores what hosts recall, unless the catalog has that version or a later one.
   Task<Result<>> PutBack(Node node);
   Task<Result<>> PutBack(ClusterSettings settings);
@@ -110,9 +111,8 @@ class Catalog {
 
   Task<Result<std::optional<Start>>> LatestStart(NodeName host);
   Task<Result<Starts>> ListStarts();
-  // Fails unless this very call replaced `current`, and with that made the other `writes`.
-  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next,
-                              std::vector<io::Consensus::Item> writes = {});
+  // Fails unless this very call replaced `current`.
+  Task<Result<>> ReplaceStart(NodeName host, std::optional<Start> current, Start next);
 
   // The ids that the cluster has, or had under earlier credentials.
   Task<Result<>> NoteId(ClusterId id);

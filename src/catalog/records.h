@@ -1,6 +1,7 @@
 // catalog/records.h: what the catalog holds.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -16,6 +17,9 @@
 #include "schedule/office_hours.h"
 
 namespace neap::catalog {
+
+// Nothing is served with fewer: one replica can't tell that its disk has gone back.
+inline constexpr std::uint32_t kLeastReplicas = 2;
 
 // The start of its primary that was the latest when an epoch began. See incarnation.h.
 struct Appointment {
@@ -45,7 +49,9 @@ struct Holder {
   static constexpr std::size_t kFieldsInV1 = 2;
 
   NodeName host;
-  Instant purged_through{};  // A time that it is known to have reached, for when it can't be asked.
+  // A time that it once reached. Its lateness goes by this while it can't be asked. No claim does,
+  // since its disk may have gone back.
+  Instant purged_through{};
   // Once it has left the in-sync set, a time that it has not passed. See purge/holders.h.
   std::optional<Instant> purged_at_most;
 
@@ -58,6 +64,15 @@ struct FormerHolder {
   std::uint64_t seat = 0;  // A hash of the folder's id and its place. Zero if it had no id.
 
   bool operator==(const FormerHolder&) const = default;
+};
+
+// History, which no later fault makes false: at one time, every folder that held or had held a
+// database was read, and was purged through another. Both are times of day. See admin/proof.h.
+struct PurgeProof {
+  Instant at{};
+  Instant purged_through{};
+
+  bool operator==(const PurgeProof&) const = default;
 };
 
 struct PasswordHash {
@@ -97,6 +112,7 @@ struct Database {
   static constexpr std::size_t kFieldsInV1 = 13;
   static constexpr std::size_t kFieldsInV2 = 16;
   static constexpr std::size_t kFieldsInV3 = 18;
+  static constexpr std::size_t kFieldsInV5 = 19;
 
   DbId id{};
   std::uint64_t version = 0;  // Rises with each change, so copies from any source can be ordered.
@@ -107,7 +123,7 @@ struct Database {
   std::optional<Origin> origin;
 
   // Where its replicas should be, the preferred primary first. The replicas move there themselves.
-  // With one name, a write needs one copy; otherwise two or more.
+  // Up to version 0.5 there could be only one. The controller then adds a second.
   std::vector<NodeName> wanted;
   Config config;
   // An operator's override: this host may lead the next epoch with whatever it has.
@@ -131,6 +147,8 @@ struct Database {
 
   // Absent unless it is sure to have them all, so then any folder may have held the database.
   std::optional<std::vector<FormerHolder>> former_holders;
+
+  std::optional<PurgeProof> last_proved;
 
   bool operator==(const Database&) const = default;
 };
@@ -181,14 +199,14 @@ struct Node {
 struct Start {
   std::uint64_t series = 0;  // Random, and new whenever the catalog has no earlier start.
   std::uint64_t number = 0;
-  Address peer;  // Empty once it has stopped in order, if it had a database's only replica.
+  Address peer;  // Up to version 0.5, a host could empty it when it stopped in order.
 
   bool operator==(const Start&) const = default;
 };
 
 // Its address without the port. Nodes on one machine fail together.
 [[nodiscard]] std::string MachineOf(const Node& node);
-// Whether all of the hosts are. There is then no second clock to prefer, so each process's counts.
+// Whether all of the hosts are. See also machines.h.
 [[nodiscard]] bool OnOneMachine(const std::map<NodeName, Node>& nodes);
 
 struct ClusterSettings {
@@ -201,6 +219,9 @@ struct ClusterSettings {
   Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
   std::uint64_t version = 0;             // From format 2 on, it rises with each change.
   std::optional<schedule::OfficeHours> office_hours;
+
+  // Up to version 0.5, `replicas` could be 1.
+  [[nodiscard]] std::uint32_t ReplicasOfNew() const { return std::max(replicas, kLeastReplicas); }
 
   bool operator==(const ClusterSettings&) const = default;
 };

@@ -14,6 +14,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -34,6 +35,8 @@ template <class Keys>
   return hashes;
 }
 [[nodiscard]] FamilyIndex FamilyOf(KeyHash key);
+// Whether a range delete covers that key of its family.
+[[nodiscard]] bool Deletes(const Write& range, std::string_view key);
 
 class LinesCopy;
 
@@ -46,6 +49,11 @@ class Lines {
     bool at_primary = false;  // It is connected to the primary's own host.
 
     bool operator==(const Client&) const = default;
+  };
+  // What is known of a consumer, unless it has yet to come back from the last primary.
+  struct Consumer {
+    std::vector<std::string> streams;  // The names of its keys.
+    KeyHash group{};
   };
   // A client's place at a key. A client is known by its Vigil::since.
   struct Place {
@@ -76,10 +84,12 @@ class Lines {
   void InheritReady(KeyHash key, const Turn& turn);
 
   // It has just looked at all of its keys.
-  void Join(Instant since, const Client& client);
+  void Join(Instant since, const Client& client, const std::optional<Consumer>& consumer = {});
   void Leave(Instant since);
   // It has found nothing there, and goes on to another key.
   void OnLooked(Place place);
+  // One of that group has found nothing there, and so would the others.
+  void OnGroupLooked(KeyHash key, KeyHash group);
 
   // The next writes are of one log entry. `served` is the client whose try made it, if any did.
   void BeginEntry(std::optional<Instant> served, Uptime now);
@@ -95,6 +105,10 @@ class Lines {
   // Whether some client waits for the key, or would move an element there.
   [[nodiscard]] bool Awaited(KeyHash key) const;
   [[nodiscard]] bool IsReady(KeyHash key) const { return ready_.contains(key); }
+  // The streams with consumers that a range delete may remove.
+  [[nodiscard]] std::vector<KeyHash> StreamsIn(const Write& range) const;
+  // The longest waiting first.
+  [[nodiscard]] std::vector<Instant> FirstInLine(KeyHash key, Role role, std::size_t most) const;
   // Those of a role that have yet to look at the key, the longest waiting first.
   [[nodiscard]] std::vector<Instant> YetToLook(KeyHash key, Role role, std::size_t most) const;
   // The indexes of the keys that a client has yet to look at, in the order that they are served.
@@ -136,8 +150,10 @@ class Lines {
       absl::FunctionRef<bool(KeyHash, const Ready&)> matters) const;
 
   std::map<Instant, Client> clients_;
+  std::map<Instant, KeyHash> groups_;  // Of consumers.
   std::set<Standing> standing_;
   std::map<std::pair<KeyHash, KeyHash>, std::size_t> moves_;  // Clients, by destination and source.
+  std::map<KeyHash, std::optional<std::string>> streams_;  // Those with consumers, and their names.
   std::map<KeyHash, Ready> ready_;
   std::uint64_t entries_ = 0;
   Turn next_turn_;

@@ -1,8 +1,6 @@
 #include "host/outcomes.h"
 
-#include "engine/recent_writes.h"
 #include "io/patience.h"
-#include "redis/limits.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -16,19 +14,13 @@ struct FindOutcome {
   WriteTag tag;
 };
 
+// Version 0.5 sends it before a write that may be slow.
 struct WatchWrites {
   static constexpr rpc::Type kType = 112;
 
   DbId db{};
   std::uint64_t request = 0;
 };
-
-// Null unless the database is served here.
-engine::RecentWrites* RecentWritesOf(replication::Replicas& replicas, DbId db) {
-  replication::Primary* const primary = replicas.PrimaryOf(db);
-  if (primary == nullptr || primary->engine() == nullptr) return nullptr;
-  return &primary->engine()->recent_writes();
-}
 
 // Zero before format 5.
 std::uint64_t NumberRequest(io::Runtime& runtime) {
@@ -37,21 +29,10 @@ std::uint64_t NumberRequest(io::Runtime& runtime) {
 
 }  // namespace
 
-KeepingFence::KeepingFence(replication::Replicas& replicas, DbId db, const std::string& result,
-                           Uptime sent, WriteTag tag)
-    : replicas_(replicas), db_(db), result_(result), sent_(sent), tag_(tag) {
-  if (const auto* const recent = RecentWritesOf(replicas, db)) writes_before_ = recent->count();
-}
-
-std::optional<engine::Fence::Late> KeepingFence::late() const {
-  if (replicas_.context().runtime.Now() < sent_ + redis::kHeldUp) return std::nullopt;
-  return Late{writes_before_};
-}
-
-Task<Result<>> LocalFence::LookForClient() {
-  if (caller_ == nullptr) co_return {};
-  caller_->OnHeldUp();
-  co_return caller_->CheckPresent();
+Result<> LocalFence::Pass() {
+  if (caller_ == nullptr || !MustHaveClient()) return {};
+  if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
+  return caller_->CheckPresent();
 }
 
 void KeepingFence::OnLogging() {
@@ -59,7 +40,7 @@ void KeepingFence::OnLogging() {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
   if (tag_.request == 0) return;
-  replication::Store& store = replicas_.Find(db_)->store();
+  replication::Store& store = replicas_.Find(place_.db())->store();
   tag_.after = store.history().committed();
   replication::WriteResult result{tag_.request};
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
@@ -68,29 +49,41 @@ void KeepingFence::OnLogging() {
   store.results().Expect(std::move(result));
 }
 
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder, redis::Caller* caller, Uptime started)
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller)
     : finder_(finder),
+      channel_(channel),
       caller_(caller),
-      started_(started),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
   if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
 }
 
-void OutcomeFinder::Sent::Announce(rpc::Channel& channel, DbId db) const {
-  if (tag_.request != 0) channel.Send(WatchWrites{db, tag_.request});
+OutcomeFinder::Sent::~Sent() {
+  finder_.sent_.erase(tag_.request);
+  if (caller_ != nullptr) caller_->WatchEnd(nullptr);
 }
 
-// Heartbeats and newer writes pass a large one, so nothing else bounds how late it may come.
-void OutcomeFinder::Sent::OnArrived(WriteTag tag) {
+bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
   const Uptime now = finder_.replicas_.context().runtime.Now();
   tag_ = tag;
-  const bool again = stand_by_until_ != Uptime{};
-  stand_by_until_ = now + replication::AtMost(kStandBy);
-  if (caller_ == nullptr || now - started_ < redis::kHeldUp) return;
-  caller_->OnHeldUp();
-  withdrawn_ = !caller_->CheckPresent() ||
-               (!again && caller_->backlogged() && now - left_ >= replication::kLease);
+  const bool again =
+      std::exchange(stand_by_until_, now + replication::AtMost(kStandBy)) != Uptime{};
+  if (caller_ == nullptr) return false;
+  if (again) return caller_->MayHaveGone();
+  caller_->WatchEnd([this] { OnClientsEnd(); });
+  if (caller_->blocking() && caller_->ended()) OnClientsEnd();
+  // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
+  const bool gone =
+      !caller_->CheckPresent() || (caller_->backlogged() && now - left_ >= replication::kLease);
+  withdrawn_ = withdrawn_ || gone;
+  return gone;
+}
+
+// A blocked client's try may stay at its primary, so there any end counts.
+void OutcomeFinder::Sent::OnClientsEnd() {
+  if (finder_.replicas_.context().runtime.format() < Format::kV6) return;
+  withdrawn_ = withdrawn_ || caller_->blocking();
+  if (caller_->blocking() || caller_->MayHaveGone()) channel_.Send(Deserted{tag_.request});
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
@@ -99,15 +92,16 @@ void OutcomeFinder::Serve(rpc::Handlers& handlers) {
         StillWaiting::Reply reply;
         for (const WriteTag& tag : call.arrived) {
           const auto sent = sent_.find(tag.request);
-          if (sent != sent_.end()) sent->second->OnArrived(tag);
-          if (sent == sent_.end() || sent->second->withdrawn())
+          if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
             reply.withdrawn.push_back(tag.request);
+          }
         }
         co_return reply;
       });
-  handlers.On<WatchWrites>([this](rpc::Channel& /*channel*/, WatchWrites watch) {
-    if (auto* const recent = RecentWritesOf(replicas_, watch.db)) recent->Watch(watch.request);
+  handlers.On<Deserted>([this](rpc::Channel& channel, Deserted deserted) {
+    call_backs_.OnDeserted(channel, deserted);
   });
+  handlers.On<WatchWrites>([](rpc::Channel& /*channel*/, WatchWrites /*watch*/) {});
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });
 }

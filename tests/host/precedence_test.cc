@@ -5,6 +5,7 @@
 #include <list>
 
 #include "collections/tree.h"
+#include "tests/host/every_clock.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -328,6 +329,34 @@ TEST_F(Precedence, AConsumerIsToldThatItsGroupHasGone) {
             "-NOGROUP the consumer group this client was blocked on no longer exists");
 }
 
+// Bug 24.20.
+TEST_F(Precedence, AConsumerOfAStreamThatARangeDeleteRemovesTakesNothingOfTheNext) {
+  for (const Command& removal : {Command{"FLUSHDB"}, {"FLUSHALL"}, {"DELRANGE", "r", "t"}}) {
+    Tenant& consumer = *BlockConsumers(1).front();
+    Pipeline(
+        {removal, {"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}, {"XADD", "s", "*", "f", "v"}});
+    EXPECT_EQ(consumer.Receive(50ms), "-UNBLOCKED the stream key no longer exists") << removal[0];
+    Pipeline({{"DEL", "s"}});
+  }
+}
+
+TEST_F(Precedence, ARangeDeleteDoesNotWaitForTheConsumersOfOtherStreams) {
+  BlockConsumers(1);
+  cluster_.machine(3).runtime().Pause();
+  EXPECT_LT(Pipeline({{"DELRANGE", "a", "s"}, {"DELRANGE", "t", "z"}, {"XLEN", "s"}}), 100ms);
+}
+
+// Bug 24.20.
+TEST_F(Precedence, AReaderThatHasWaitedAndGaveNoCountGetsAThousandEntries) {
+  ASSERT_EQ(client_.Do({"XGROUP", "CREATE", "s", "g", "$", "MKSTREAM"}), "OK");
+  const Command read{"XREAD", "BLOCK", "0", "STREAMS", "s", "0"};
+  const std::vector readers{
+      &Block(read), &Block({"XREADGROUP", "GROUP", "g", "c", "BLOCK", "0", "STREAMS", "s", ">"})};
+  client_.Do({"EVAL", "for i = 1, 1500 do redis.call('XADD', 's', '*', 'f', 'v') end", "0"});
+  for (Tenant* reader : readers) EXPECT_EQ(std::ranges::count(reader->Receive(), 'v'), 1000);
+  EXPECT_EQ(std::ranges::count(client_.Do(read), 'v'), 1500);
+}
+
 TEST_F(Precedence, OnlyNamesCountTowardsTheLimitOnAwaitedBytes) {
   Command wait{"BLPOP"};
   for (int key = 0; key < 8192; ++key) wait.push_back(fmt::format("{:016}", key));
@@ -527,11 +556,9 @@ TEST_F(Precedence, AConsumerHearsAtOnceThatItsStreamHasGone) {
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& first = Block({"BLPOP", "q", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   Block({"BLPOP", "q", "0"});
   ASSERT_EQ(client_.Do({"RPUSH", "q", "a", "b"}), "2");
@@ -539,15 +566,12 @@ TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastKeepsItsPlace) {
 }
 
 TEST_F(ExpiredPush, OneThatStandsBehindSuchAClientGetsWhatOutlivesItsOwnStart) {
-  cluster_.Change([](catalog::Database& record) {
-    record.wanted = {"host-0"};
-    record.settings.interval = 168h;
-  });
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
   ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& first = Block({"BLPOP", "k", "0"});
   Block({"BLPOP", "other", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   Push({"RPUSH", "k", "a", "b"});
   Resume();
@@ -561,11 +585,9 @@ TEST_F(ExpiredPush, OneThatStandsBehindSuchAClientGetsWhatOutlivesItsOwnStart) {
 }
 
 TEST_F(Precedence, OneThatBlockedWhileTheOnlyClockWasFastGetsAPushThatExpires) {
-  cluster_.Change([](catalog::Database& record) { record.wanted = {"host-0"}; });
-  ASSERT_TRUE(cluster_.Settle());
-  cluster_.machine(0).runtime().SetClockError(10min);
+  SetEveryClocksError(cluster_, 4, 10min);
   Tenant& waiter = Block({"BLPOP", "q", "0"});
-  cluster_.machine(0).runtime().SetClockError(0s);
+  SetEveryClocksError(cluster_, 4, 0s);
   world_.RunFor(10s);
   cluster_.machine(3).network().conditions().latency = {20ms, 20ms};
   ASSERT_EQ(client_.Do({"EVAL",

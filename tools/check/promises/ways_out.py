@@ -101,7 +101,7 @@ class WaysOut(Drills):
         witness = Witness(self.trial.operator)
         host = chance.choice(witness.shown()["in_sync"])
         with self.levers.killed([host]):
-            self.pen("rolling back", host=host)  # No claim covers it until it has started.
+            self.pen("rolling back", host=host)
             self.trial.operator.insist(chance, "host", "remove", host, "--yes",
                                        done_if=("no host", "no node", "no such", "removed"))
             witness.fill("first")
@@ -124,7 +124,7 @@ class WaysOut(Drills):
             code = witness.neap(*change, "--timeout", "4s")[0]
             with self.levers.killed(ETCD, "etcd emptied"):
                 for member in ETCD:
-                    shutil.rmtree(f"{self.fleet.scratch}/data/{member}")
+                    shutil.rmtree(self.fleet.member_folder(member))
         with self.levers.fault("catalog empty", ["catalog"]):
             def rebuilt() -> bool:
                 printed = self.fleet.neap("catalog", "rebuild", "--timeout", "15s")[1]
