@@ -18,10 +18,18 @@ class BusyQueue : public testing::Test {
  protected:
   BusyQueue() {
     for (std::size_t host = 0; host < 4; ++host) {
+      Options options = cluster_.OptionsOf(host);
+      options.memory_bytes = options.cache_bytes = 64 * kMiB;
+      cluster_.machine(host).Kill();
       cluster_.machine(host).network().conditions().latency = {1400us, 1600us};
+      cluster_.Start(host, options);
     }
-    cluster_.Change([](catalog::Database& record) { record.settings.interval = 20min; });
-    world_.RunFor(5s);
+    cluster_.Change([](catalog::Database& record) {
+      record.settings.interval = 20min;
+      record.settings.slice_bytes = 32 * kMiB;
+    });
+    EXPECT_TRUE(cluster_.Settle());
+    world_.RunFor(10s);
   }
 
   Task<> Repeat(std::size_t host, std::function<Command()> command,
@@ -112,6 +120,13 @@ TEST_F(BusyQueue, OrWithFewer) { ExpectFullSpeed(40, push_, 50, pop_); }
 
 TEST_F(BusyQueue, OrWithWorkersAtThePrimaryThatMoveTheirJobs) {
   ExpectFullSpeed(16, push_, 50, {"BLMOVE", "q", "taken", "RIGHT", "LEFT", "0"}, 0);
+}
+
+TEST_F(BusyQueue, OrWithTheConsumersOfAStream) {
+  ASSERT_EQ(cluster_.Do(0, {"XGROUP", "CREATE", "q", "g", "$", "MKSTREAM"}), "OK");
+  ExpectFullSpeed(
+      16, {"XADD", "q", "*", "is", "job"}, 500,
+      {"XREADGROUP", "GROUP", "g", "c", "COUNT", "1", "BLOCK", "0", "STREAMS", "q", ">"});
 }
 
 // Its try is at the primary as it closes, and the push is sent just after its host has seen that.
