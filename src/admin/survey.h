@@ -11,6 +11,7 @@
 #include "admin/cluster.h"
 #include "admin/database_view.h"
 #include "pool/stats.h"
+#include "purge/former_holders.h"
 
 namespace neap::admin {
 
@@ -50,13 +51,17 @@ struct Survey {
   std::optional<Instant> own_certificate_ends;  // The operator's.
   catalog::ClusterSettings settings;
   Format format = kNewestFormat;
+  bool on_one_machine = true;  // The whole cluster is: see catalog/machines.h.
   std::vector<HostView> hosts;
   std::vector<WorkerView> workers;
+  std::size_t stopped_workers = 0;  // Besides. They stopped in order, and were not removed.
   // By name. A dropped one is here while some host, even a removed one, still holds it.
   std::vector<DatabaseView> databases;
   // The rest of the catalog's records.
   std::vector<catalog::Database> erased;
   catalog::Marks marks;
+  // The folders that the catalog shows to be out of their hosts' sight.
+  std::vector<purge::Unread> unread;
   // Databases whose hosts have a record from before a noted order. See missed_orders.h.
   std::map<std::pair<DbId, Order>, std::uint64_t> missed;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
@@ -66,6 +71,8 @@ struct Survey {
 // These connect by themselves. The first leaves out the databases.
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
+// Reads the records and asks for the replicas anew, but waits for no host that was silent.
+Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier);
 // Asks no host, unless the catalog may lack some database.
 Task<Result<Survey>> SurveyCatalog(Cluster& cluster);
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name,

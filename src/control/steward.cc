@@ -7,7 +7,6 @@
 
 #include "base/rare.h"
 #include "control/placement.h"
-#include "control/starts.h"
 
 namespace neap::control {
 namespace {
@@ -74,6 +73,7 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
         !map_.databases().contains(id))
       rebuilt_by_ = runtime_.Now() + kRebuildPause;
     map_.Set(*record);
+    if (record->wanted.size() == 1) singles_.insert(id);
     if (!record->dropped) {
       ids_[record->name] = id;
     } else if (const auto named = ids_.find(record->name);
@@ -130,7 +130,6 @@ Task<Result<>> Steward::PingHost(catalog::Node host, Duration delay, Duration li
   map_.SetUp(host.name, up);
   const bool news = up ? away_since_.erase(host.name) > 0
                        : away_since_.try_emplace(host.name, runtime_.Now()).second;
-  if (up && news) map_.ForgetPurges(host.name);
   if (!up) NoteAbsence(host.name, news);
   // It says that its disk has failed, so there is no return to wait for.
   if (!up && pong.error().kind == ErrorKind::kSystem) {
@@ -162,11 +161,7 @@ Task<> Steward::GatherUsage() {
     if (node.role == catalog::Role::kHost && !away_since_.contains(name)) hosts.push_back(node);
   }
   std::vector<Result<Usage>> usages(hosts.size());
-  std::vector<std::optional<catalog::Start>> starts(hosts.size());
   (void)co_await ForEach(hosts.size(), kUsagesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    const HostIndex host = map_.Index(hosts[i].name);
-    starts[i] = map_.hosts()[host].start;
-    if (!starts[i]) starts[i] = co_await ReadStart(runtime_, catalog_, hosts[i].name);
     usages[i] =
         co_await dialer_.Call(rpc::Peer{hosts[i].peer, hosts[i].name}, GetUsage{}, kUsageLimit);
     co_return {};
@@ -179,7 +174,7 @@ Task<> Steward::GatherUsage() {
         unrelieved_ = map_.databases().size();
       }
       NoteUnheard(hosts[i], *usages[i]);
-      map_.SetUsage(hosts[i].name, *usages[i], starts[i]);
+      map_.SetUsage(hosts[i].name, *usages[i]);
     } else {
       usage_due_ = std::min(usage_due_, runtime_.Now() + kUsageLimit);
     }
@@ -213,27 +208,24 @@ Task<> Steward::WatchWhileDeaf(catalog::Node host) {
   deaf_.erase(host.name);
 }
 
-// A host that is away counts as purged only through the time in the catalog, which may be ancient.
+// The lateness of a host that is away goes by the time in the catalog, which may be ancient.
 Task<> Steward::RecordLastPurges(NodeName host) {
   // As of now: soon it may be replaced, and the others purge on without it.
   std::map<DbId, Instant> times;
   const HostIndex index = map_.Index(host);
   for (const DbId id : map_.hosts()[index].databases)
     times[id] = map_.databases().at(id).purged_through;
-  const std::optional<catalog::Start> start = map_.hosts()[index].start;
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
-    if (!start || !away_since_.contains(host)) break;
+    if (!away_since_.contains(host)) break;
     const auto raise = [&](catalog::Database& record) -> Result<> {
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
       }
       return {};
     };
-    const catalog::Starts starts{{host, *start}};
-    const auto noted = co_await catalog_.UpdateUnlessRestarted(id, starts, raise);
-    if (noted && !*noted) break;
+    (void)co_await catalog_.Update(id, raise);
   }
 }
 
@@ -259,12 +251,26 @@ Task<> Steward::Work() {
 }
 
 Task<bool> Steward::Repair() {
-  bool busy = false;
+  bool busy = co_await AddSecondReplicas();
   for (HostIndex host = 0; host < map_.hosts().size(); ++host) {
     const FleetMap::Host& known = map_.hosts()[host];
     if (!known.open || AwayFor(host) || !known.misfits.empty()) busy |= co_await Evacuate(host);
   }
   co_return busy;
+}
+
+Task<bool> Steward::AddSecondReplicas() {
+  std::size_t deferred = 0;
+  for (const DbId id : std::vector(singles_.begin(), singles_.end())) {
+    const auto database = map_.databases().find(id);
+    if (database == map_.databases().end() || database->second.wanted.size() > 1) {
+      singles_.erase(id);
+    } else if (auto wanted = PlaceCopies(map_, id, catalog::kLeastReplicas)) {
+      if (!co_await Start(id, std::move(*wanted), kSlotsToUnblock) && ++deferred == kMostDeferred)
+        break;
+    }
+  }
+  co_return deferred > 0;
 }
 
 Task<bool> Steward::Evacuate(HostIndex host) {
@@ -333,8 +339,7 @@ Steward::Need Steward::NeedOf(DbId id, HostIndex host) const {
   if (sources < enough && !(sources == 1 && database.has_survivor)) return Need::kNone;
 
   const Duration away = AwayFor(host).value_or(Duration::min());
-  const bool blocked =
-      CountUp(map_, database.wanted) < std::min<std::size_t>(2, database.wanted.size());
+  const bool blocked = CountUp(map_, database.wanted) < catalog::kLeastReplicas;
   if (blocked && away >= kUnblockAfter) return Need::kUnblock;
   const bool lost = away >= directory_.settings().replace_after ||
                     (away >= kUnblockAfter && HoldsUpADrain(database));

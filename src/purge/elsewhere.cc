@@ -118,6 +118,7 @@ void Kinship::AddUnread(const catalog::Database& record, Elsewhere& elsewhere,
   // As a holder that is away, a host that was removed, or a former folder.
   const auto named_already = [&](const Unread& unread) {
     if (unread.why == kSilent) return Holds(record, unread.host);
+    if (unread.why == kUntold) return elsewhere.unread.contains({unread.host, kSilent});
     if (unread.why == kRemoved) return std::ranges::count(elsewhere.removed_hosts, unread.host) > 0;
     return unread.why == kLeft && elsewhere.former_folders.contains({unread.host, unread.folder});
   };
@@ -219,7 +220,16 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
         "it descends from the backup of a database that the catalog has no record of, whose "
         "other backups and copies are unknown");
   }
-  if (!gaps_.blindness.empty()) unknown.push_back(gaps_.blindness);
+  for (const std::string& clause : gaps_.blindness) {
+    if (!clause.empty()) unknown.push_back(clause);
+  }
+}
+
+Elsewhere Kinship::UnreadOf(const catalog::Database& record) const {
+  Elsewhere elsewhere;
+  AddRemoved(elsewhere, record);
+  AddUnread(record, elsewhere, kMostCopiesNamed);
+  return elsewhere;
 }
 
 Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) const {

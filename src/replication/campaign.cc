@@ -23,6 +23,13 @@ class Nudge final : Link::Watcher {
   Signal& signal_;
 };
 
+bool HasWritesAfter(const History& history, LogIndex index) {
+  while (index < history.last().index) {
+    if (history.at(++index).has_writes()) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // Whether the record gives this replica an epoch to lead.
@@ -320,6 +327,11 @@ void Replica::DropDamagedEdit(const Votes& votes) {
     Rare<"replication: an inherited edit was dropped for a damaged file">();
     store_.TruncateAfter(before);
   } else if (LastCopy(record())) {
+    // Version 0.5 acknowledged whatever an only replica had logged, and noted the commit later.
+    const bool loss_accepted = excused_epoch_ == config.epoch || catalog::WasOverruled(record());
+    if (!loss_accepted && HasWritesAfter(store_.history(), store_.intact())) {
+      return store_.Commit(store_.furnished());
+    }
     store_.TruncateAfter(store_.intact());
   }
 }
@@ -335,10 +347,8 @@ void Replica::Lead() {
     ++context_.counters.elections;
     spdlog::debug("{}: leading epoch {}", record().name, config.epoch);
   }
-  // This host's last start may still be serving, on leases that the poll has only just cut off. Or
-  // on the catalog's, if this is a clone of its machine, which has its settings too.
-  const bool alone_by_lease = context_.reads_by_lease && config.in_sync.size() == 1;
-  if ((context_.incarnation.moved() || alone_by_lease) && store_.standing() != Standing::kCurrent) {
+  // This host's last start may still be serving, on leases that the poll has only just cut off.
+  if (context_.incarnation.moved() && store_.standing() != Standing::kCurrent) {
     granted_until_ = context_.runtime.Now() + kGrant;
   }
   store_.TruncateAfter(store_.furnished());

@@ -28,6 +28,7 @@ from .fleet import (
     WRITE,
     Fleet,
     drop_unsynced,
+    shell,
     until,
 )
 from .record import Pen
@@ -103,6 +104,26 @@ class Levers:
                     drop_unsynced(self.fleet.knobs[host], self.fleet.folders(host), power, self.pen)
             yield nodes
             self.fleet.start(*nodes)
+
+    def image_of(self, member: str) -> str:
+        """A copy of an etcd member's folder, as a snapshot of its disk would be."""
+        image = f"{self.fleet.scratch}/image-{member}-{time.time()}"
+        with self.taken[member, "process"]:
+            self.fleet.freeze(member)
+            os.makedirs(folder := self.fleet.member_folder(member), exist_ok=True)
+            shell("cp", "-a", "--sparse=always", folder, image)
+            self.fleet.signal(signal.SIGCONT, member)
+        return image
+
+    @contextlib.contextmanager
+    def rolled_back(self, member: str, image: str) -> Iterator[None]:
+        """It is down meanwhile, and then starts on the image."""
+        with self.killed([member], "an etcd member rolled back") as free:
+            if free:
+                shutil.rmtree(self.fleet.member_folder(member), ignore_errors=True)
+                os.rename(image, self.fleet.member_folder(member))
+            shutil.rmtree(image, ignore_errors=True)
+            yield
 
     @contextlib.contextmanager
     def stopped(self, node: str) -> Iterator[None]:
@@ -314,8 +335,14 @@ class Mishaps(Deck):
         """Always the same one, so that a majority keep their folders."""
         with self.levers.killed(ETCD[-1:], "an etcd member emptied") as members:
             for member in members:
-                shutil.rmtree(f"{self.fleet.scratch}/data/{member}", ignore_errors=True)
+                shutil.rmtree(self.fleet.member_folder(member), ignore_errors=True)
             yield
+
+    def roll_back_an_etcd_member(self, chance: random.Random) -> Fault:
+        """The same one."""
+        image = self.levers.image_of(ETCD[-1])
+        time.sleep(chance.choice((0.3, 2, 5)))
+        return self.levers.rolled_back(ETCD[-1], image)
 
     def lose_packets(self, chance: random.Random) -> Fault:
         return self.levers.cut(
@@ -419,7 +446,8 @@ class Damage(Deck):
         self.old_images: list[str] = []
 
     def deck(self) -> list[Callable[..., Any]]:
-        return [card for card in super().deck() if card not in (self.deck, self.prepare)]
+        return [card for card in super().deck()
+                if card not in (self.deck, self.prepare, self.take_image, self.put_back)]
 
     def _flip(
         self, paths: Sequence[str], chance: random.Random, what: str = "bits flipped"
@@ -455,7 +483,7 @@ class Damage(Deck):
                         else os.remove(path)
                     )
 
-    def _take_image(self, host: str, name: str) -> str:
+    def take_image(self, host: str, name: str) -> str:
         shutil.rmtree(image := f"{self.fleet.scratch}/{name}", ignore_errors=True)
         self.fleet.freeze(host)
         for i, folder in enumerate(self.fleet.folders(host)):
@@ -463,23 +491,32 @@ class Damage(Deck):
         self.fleet.signal(signal.SIGCONT, host)
         return image
 
+    def put_back(self, host: str, image: str, disks: list[tuple[int, str]],
+                 in_place: bool) -> None:
+        """While the host is down. A host can tell a copy by its folders' inodes. One that is
+        `in_place` keeps them, as a disk does that goes back to a snapshot."""
+        self.pen("rolling back", host=host)
+        for i, folder in disks:
+            if in_place:
+                shell("find", folder, "-not", "-type", "d", "-delete")
+            else:
+                shutil.rmtree(folder)
+            shutil.copytree(f"{image}/{i}", folder, dirs_exist_ok=True)
+
     def _go_back(
         self, host: str, image: str, disks: list[tuple[int, str]], chance: random.Random
     ) -> None:
         with self._down(host, "disk rolled back", chance):
-            self.pen("rolling back", host=host)
-            for i, folder in disks:
-                shutil.rmtree(folder)
-                shutil.copytree(f"{image}/{i}", folder)
+            self.put_back(host, image, disks, in_place=chance.random() < 0.5)
         self.levers.note_its_start(host)
 
     def prepare(self, damage: Callable[..., None], host: str) -> None:
         """Called a round before that damage is done."""
         if damage == self.roll_back_far:
-            self.old_images.append(self._take_image(host, f"image-{time.time()}"))
+            self.old_images.append(self.take_image(host, f"image-{time.time()}"))
 
     def roll_back(self, host: str, chance: random.Random) -> None:
-        image, disks = self._take_image(host, "image"), list(enumerate(self.fleet.folders(host)))
+        image, disks = self.take_image(host, "image"), list(enumerate(self.fleet.folders(host)))
         time.sleep(chance.choice((0.3, 2, 5)))
         self._go_back(host, image, chance.choice((disks, [chance.choice(disks)])), chance)
 

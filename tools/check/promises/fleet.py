@@ -145,6 +145,7 @@ class Fleet:
         self.program, self.scratch, self.logs, self.pen = program, scratch, logs, pen
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.meant_to_run: set[str] = set()
+        self.to_give_up: dict[str, set[str]] = {}  # Ids of folders, at each host's next start.
         self.cuts: list[tuple[str, str, int]] = []
         self.lock = threading.RLock()
         self.excused_until = dict.fromkeys(
@@ -234,6 +235,9 @@ class Fleet:
     def folders(self, host: str) -> list[str]:
         return [disk + "/neap" for disk in self.disks[host]]
 
+    def member_folder(self, member: str) -> str:
+        return f"{self.scratch}/data/{member}"
+
     def deaths(self, host: str) -> int:
         """How many times in a row it has died, by its own count."""
         with contextlib.suppress(OSError, ValueError), open(
@@ -271,6 +275,8 @@ class Fleet:
     def start(self, *nodes: str) -> None:
         for node in nodes:
             flags = ["--slots", "8"] if node in WORKERS else []
+            for folder in self.to_give_up.pop(node, ()):
+                flags += ["--give-up-folder", folder]
             flags += ["--dir", *self.folders(node)] if node in HOSTS else []
             with self.lock:
                 self.kill(node)
@@ -415,6 +421,11 @@ class Fleet:
         finally:
             apply([], lossy)
 
+    def forget_connections(self, *nodes: str) -> None:
+        """As a machine does that loses power. The kernel would go on sending for a dead process."""
+        for node in nodes:
+            subprocess.run([*self._on(node), "ss", "--kill", "--tcp"], capture_output=True)
+
     # Asking
 
     def command(self, *words: Any, setup: str = "setup") -> list[str]:
@@ -463,6 +474,10 @@ class Fleet:
         if code != 0:
             raise RuntimeError(f"{words} exits {code}: {complaint}")
         return printed
+
+    def etcd_is_whole(self) -> bool:
+        members = (self.ask("status") or {}).get("etcd", [])
+        return len(members) == len(ETCD) and all(member["up"] for member in members)
 
     def http(self, node: str, path: str) -> str:
         with contextlib.suppress(OSError), socket.create_connection(
