@@ -28,7 +28,7 @@ The load reached 90 on 32 cores. The fixes of 23.171, 24.1 and 24.100 came later
 ## Tests
 
 - **A full disk failed CI.** A run leaves 9 to 12 GB for each preset. Removing a passed test's `tmp_path` broke two teardowns, and was undone. In that run (96b0e59a), two tests of `test_floods.py` also failed: a neighbour got `outcome unknown`. The cause is not known (24.121).
-- `bugs/23.1-hidden-close.patch`, for 87696e05, cures 24.90 and more of 23.1. Its testing was not finished, so it is not merged.
+- `bugs/23.1-hidden-close.patch`, for 87696e05, cures 24.90 and more of 23.1. Its testing was not finished, so it is not merged. [Another rule](late-writes.md) has since cured both.
 - `test_a_disk_that_is_lost_with_the_catalog_is_not_taken_for_a_drop` failed once under ThreadSanitizer. It killed a host before etcd, which leaves time to drop that host from those in sync. A pause of 4 s there makes it fail. It now stops etcd first, and passes with the pause too. A second reader judged it as strict.
 - The audit's two gaps are closed. `TheAdviceComesDownToTheLoadAsRewritesCutTheSlices` was judged **weaker** than it was: it needs a case that still starts above 4.
 - That a failed script keeps its writes is itself a promise of 0.4 (W10), so `promises.md` gave up nothing by saying so.

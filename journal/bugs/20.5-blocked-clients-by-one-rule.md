@@ -30,6 +30,8 @@ One difference was left. Redis wakes nobody when a command such as `SORT ... STO
 
 ## The cost
 
+Loopback hid most of it: see [25.30](../busy-queues.md), which has since removed it from busy queues.
+
 While a client is blocked at a key, pushes to it take turns, with a round trip to that client's host each. A pipeline is cut after each push that serves a client, which costs a commit.
 A block, a script or one push of many elements is not cut. If a waiter's host freezes, commands on its keys wait for up to half a second, and so does the next taker.
 

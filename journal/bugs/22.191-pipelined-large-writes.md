@@ -8,4 +8,7 @@ In `NorDoesOneWhoseClientsEndIsBehindMuchInput` the client's own link is narrow 
 **What might work.** Announce a write as its first byte is read, or take that way only for a client whose input arrives promptly.
 Reading ahead to find the client's end does not work for a bulk load, which has no end within any memory.
 
+**[The rule for late writes](../late-writes.md) does not cure it.** When the first write arrives, a client that stays and one that has closed and written anew have shown their host the same bytes.
+Only a reply would tell them apart, and none is owed yet. So to take this write is to take that of `NorDoesOneWhoseClientsEndIsBehindMuchInput`. Holding keys from a request's first byte would tell the primary in time, but would let a slow upload stop other writers.
+
 **The test** is `NarrowForwarding.ShouldTakeAPipelineOfLargeWritesFromAClientThatStays`, which is expected to fail.

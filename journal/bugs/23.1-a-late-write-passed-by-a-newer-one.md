@@ -1,5 +1,7 @@
 # 23.1 and 23.2: when to look for a slow write's client
 
+The fix below caused [25.1](25.1-late-writes-made-each-other-late.md), and has been replaced by [one rule](../late-writes.md). That also cures what was left: both expected failures are ordinary tests.
+
 **Found by** tests of stalls and slow links on real hosts, by models that had not written the code. No release had them.
 
 | bug | how it showed | the cause |

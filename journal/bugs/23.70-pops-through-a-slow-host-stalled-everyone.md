@@ -1,5 +1,8 @@
 # 23.70 and 23.72: too many looks for a slow write's client, and one too few
 
+What was left here is cured by [the rule for late writes](../late-writes.md), which makes no second call that anybody waits for. `NorIfAClientOfThePrimarySharesItToo` is an ordinary test.
+Writers of a late write's keys, and scripts, still wait for it: see 26.72 there.
+
 **Found by** a test of the fix for 23.1 on real hosts, by a model that had not written it. No release had 23.70.
 
 | bug | how it showed | the cause |
