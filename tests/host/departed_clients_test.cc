@@ -247,13 +247,21 @@ TEST_F(DepartedClients, NorDoesOneThatIsForwardedBeforeFormat5) {
 
 // Bug 24.2.
 TEST_F(DepartedClients, NorDoesOneThatWaitedBehindBulkWrites) {
+  for (std::size_t host = 0; host < 3; ++host) {
+    Options options = cluster_.OptionsOf(host);
+    options.memory_bytes = kGiB;
+    cluster_.machine(host).Kill();
+    cluster_.Start(host, options);
+  }
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 168h; });
+  ASSERT_TRUE(cluster_.Settle());
   Tenant later(cluster_, laptop_, 0);
   std::list<Tenant> loaders;
   while (loaders.size() < 30) loaders.emplace_back(cluster_, laptop_, 0);
   {
     Tenant client(cluster_, laptop_, 0);
     Pause({1, 2});
-    for (Tenant& loader : loaders) loader.Send({"SET", "bulk", std::string(200 * kKiB, 'v')});
+    for (Tenant& loader : loaders) loader.Send({"SET", "bulk", std::string(kMiB, 'v')});
     world_.RunFor(100ms);
     client.Send({"SET", "k", std::string(5000, 'o')});
     world_.RunFor(550ms);
