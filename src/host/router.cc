@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "engine/demand.h"
 #include "host/api.h"
 #include "host/forwarding.h"
 #include "redis/batch_format.h"
@@ -527,7 +528,10 @@ Task<Result<>> Router::SendTo(NodeName host, const Tenant& tenant, const redis::
   const std::shared_ptr<rpc::Channel> channel = link->channel()->shared_from_this();
   const Uptime sent = runtime.Now();
   const Uptime last_pong = link->last_pong();
-  const Duration window = ChooseWindow(*link, sent, first_try && !place);
+  // A try that stays at its primary would lose its place in line if it had to be sent again.
+  const Duration stay = caller != nullptr && caller->blocking() ? engine::kLongestStay : 0us;
+  const Duration window =
+      std::min(ChooseWindow(*link, sent, first_try && !place) + stay, replication::kLease);
   if (batch.writes) link->Renew(sent);
   std::optional<OutcomeFinder::Sent> write;
   const std::uint64_t request =

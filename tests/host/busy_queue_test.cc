@@ -159,6 +159,26 @@ TEST_F(BusyQueue, AWorkersTimeRunsOutThoughItsTryIsAtThePrimary) {
   EXPECT_EQ(worker.Receive(200ms), "(nil)");
 }
 
+// Bug 26.10. Nothing else renews its host's link, and a try whose fence closed would lose its
+// place.
+TEST_F(BusyQueue, AWorkerOfAnIdleHostIsServedFirstAllThroughItsStay) {
+  Tenant producer(cluster_, laptop_, 0);
+  Tenant worker(cluster_, laptop_, kForwarder);
+  StartWorkers(20, pop_, 0);
+  cluster_.machine(kForwarder).network().conditions().latency = {1ms, 30ms};
+  for (Duration wait = 70ms; wait < 130ms; wait += 500us) {
+    StartProducers(8, push_, 0);
+    producing_ = false;
+    worker.Send({"BRPOP", "own", "q", "1"});
+    world_.RunFor(wait);
+    producer.Send({"LPUSH", "own", "job"});
+    producer.Send({"DEL", "own"});
+    EXPECT_EQ(worker.Receive(), "[own job]") << ToSeconds(wait);
+    EXPECT_EQ(producer.Receive(), "1");
+    producer.Receive();
+  }
+}
+
 // A try that is turned away comes back as a new one, so no turn must be kept for it.
 TEST_F(BusyQueue, AMoveLosesNoJobAndLeavesNoPlaceBehind) {
   StartWorkers(50, pop_);
