@@ -45,10 +45,9 @@ A host that starts on an old disk and dies again can read as `on time` for up to
 | --- | --- | --- |
 | 26.90 | One that a former holder no longer found, in the seconds between a rebuild and that host's putting its history back | A listed host that has no history counts as unread |
 | 26.91 | A `files` folder that had been moved aside. The host knew, and only `db salvage` asked | The host reports its note, and purges name it too |
-| 26.92 | That of a former holder which was removed unread, after a rebuild | Open, and stated in the promise |
+| 26.92 | That of a former holder which was removed unread, after a rebuild | A tombstone says whether its host left clean, and a rebuild counts any other as unread. A host keeps a list of the folders that it has left in those that it uses |
 
-A rebuild loses the histories of folders, and only running hosts put theirs back. So 26.92 needs a disk that goes back after it has erased the database, a removal without `--wiped`, and the loss of the catalog.
-Purges say that hosts which were removed before a rebuild are unknown. A figure that did would be null for ever. Counting every removed host until it is wiped again would cost one command for each host that a fleet has ever retired.
-The exact cure is a mark in the host's tombstone, of which every host keeps a copy, and a history of folders that is kept on disk. Neither was built.
+26.92 was at first left open as a limit, since counting every removed host after a rebuild would cost one command for each host that a fleet has ever retired. With the mark, only those removed before format 6 do.
+Keeping the record's former holders through a rebuild was the smaller cure. But a later record may have had more, and it can't tell a host that left clean from one that did not.
 
-**Tests.** `AnUnreadFolder`, `OldDiskClaims`, `tests/admin/proof_test.cc` and `tests/e2e/test_shown_figures.py`. The simulation's `db show` no longer excuses a disk that had gone back, or a removed host.
+**Tests.** `AnUnreadFolder`, `OldDiskClaims`, `tests/admin/files_in_passing_test.cc` and `tests/e2e/test_shown_figures.py`. The simulation's `db show` no longer excuses a disk that had gone back, or a removed host.

@@ -25,4 +25,4 @@ Asking the primary first would have saved a round, but not across a failover.
 
 **Why it was missed.** It takes a rewrite that begins between a failover and the old primary's hearing of it, and an output that outlasts that host's catching up.
 
-**Tests.** `ADeposedPrimary` and `AFileThatPasses`, in `tests/admin/proof_test.cc`. The latter puts real answers from different moments together as one round.
+**Tests.** `ADeposedPrimary` and `AFileThatPasses`, in `tests/admin/files_in_passing_test.cc`. The latter puts real answers from different moments together as one round.

@@ -337,8 +337,12 @@ Task<Result<>> RemoveNode(Cluster& cluster, NodeName name, Wiped wiped) {
       NEAP_CO_LET(clean, co_await cluster.Persevere([&] { return NoteRemoval(cluster, name); }));
     }
   }
-  NEAP_CO_TRY(co_await cluster.Persevere(
-      [&] { return cluster.catalog().Unregister(name, /*only_if_drained=*/true); }));
+  NEAP_CO_LET(const bool unread,
+              co_await cluster.Persevere([&] { return LeavesUnread(cluster, name); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] {
+    return cluster.catalog().Unregister(name, /*only_if_drained=*/true,
+                                        /*clean=*/!unread || wiped != Wiped::kNo);
+  }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return ForgetClean(cluster, name, clean); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return StrikeOff(cluster, name); }));
   if (wiped != Wiped::kNo)

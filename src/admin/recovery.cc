@@ -9,6 +9,7 @@
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
+#include "admin/unread.h"
 #include "admin/unseen_service.h"
 #include "catalog/overruling.h"
 
@@ -258,6 +259,12 @@ class Rebuild {
       const bool known = directory.Knows(node.name);
       if (!known && !node.removed) ++rebuilt_.nodes;
       if (!known || node.version > 0) nodes.push_back(node);
+      // The notes of missed orders are tombstones too, under names that no node can have.
+      if (node.removed && !node.clean && node.role == catalog::Role::kHost &&
+          !directory.Removed(node.name) && catalog::CheckName("host", node.name)) {
+        NEAP_CO_TRY(
+            co_await cluster_.Persevere([&] { return RecallUnreadRemoval(cluster_, node.name); }));
+      }
       // It has registered again, and no version shows that it had missed its drain.
       const catalog::Node* const listed = directory.Find(node.name);
       if (!survey_.marks.rebuilt && partial_ && listed != nullptr && listed->version == 0 &&

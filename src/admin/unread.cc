@@ -121,6 +121,22 @@ Task<Result<std::vector<KnownFolder>>> NoteRemoval(Cluster& cluster, NodeName ho
   co_return clean;
 }
 
+Task<Result<bool>> LeavesUnread(Cluster& cluster, NodeName host) {
+  NEAP_CO_LET(const auto history,
+              co_await catalog::ReadFolderHistory(cluster.catalog().consensus(), host));
+  if (history) co_return !purge::UnreadOf(host, *history, /*listed=*/false).empty();
+  NEAP_CO_LET(const catalog::Marks marks, co_await cluster.catalog().ReadMarks());
+  co_return marks.unheard.contains(host);
+}
+
+Task<Result<>> RecallUnreadRemoval(Cluster& cluster, NodeName host) {
+  return EditHistory(cluster, std::move(host), [](FolderHistory& history) {
+    // If it rejoins, nothing shows that it has brought all of the folders that it had.
+    if (history.folders.empty()) history.folders.push_back({catalog::kFurtherFolders});
+    history.removed_unread = true;
+  });
+}
+
 Task<Result<>> ForgetClean(Cluster& cluster, NodeName host, std::vector<KnownFolder> clean) {
   if (clean.empty()) co_return {};
   const std::string key = catalog::layout::NodeKey(host);

@@ -18,7 +18,12 @@ Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge
 // For a host that is about to be removed, and has no replica left. Returns its folders if it has
 // just read them all. Otherwise purges go on naming it.
 Task<Result<std::vector<catalog::KnownFolder>>> NoteRemoval(Cluster& cluster, NodeName host);
-// Forgets those, once it has been removed. Until then they may yet be given replicas.
+// Whether purges will name any folder of the host's once it has been removed.
+Task<Result<bool>> LeavesUnread(Cluster& cluster, NodeName host);
+// For a rebuild, before it puts back the tombstone of a host that is not known to be clean.
+Task<Result<>> RecallUnreadRemoval(Cluster& cluster, NodeName host);
+// Forgets the folders that NoteRemoval returned, once it has been removed. Until then they may yet
+// be given replicas.
 Task<Result<>> ForgetClean(Cluster& cluster, NodeName host,
                            std::vector<catalog::KnownFolder> clean);
 // Every folder that it ever had has been wiped.

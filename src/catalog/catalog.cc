@@ -295,6 +295,7 @@ Task<Result<>> Catalog::PutBack(Node node) {
     } else if (stored->version < node.version) {
       stored->version = node.version;
       stored->removed = node.removed;
+      stored->clean = node.removed && node.clean;
       if (stored->role == Role::kHost) stored->draining = node.draining;
     }
     return {};
@@ -350,7 +351,7 @@ Task<Result<>> Catalog::BeginDrain(NodeName name, DrainCheck check) {
   }
 }
 
-Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {
+Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained, bool clean) {
   NEAP_CO_LET(const std::uint64_t least, co_await LeastVersion());
   co_return co_await Edit<std::optional<Node>>(
       layout::NodeKey(name), [&](auto& stored) -> Result<> {
@@ -360,6 +361,7 @@ Task<Result<>> Catalog::Unregister(NodeName name, bool only_if_drained) {
         }
         if (!stored) stored = Node{.name = name};
         stored->removed = true;
+        stored->clean = clean && runtime_.format() >= Format::kV6;
         RaiseVersion(*stored, least);
         return {};
       });

@@ -104,7 +104,7 @@ class Catalog {
   using DrainCheck = std::function<Task<Result<>>(std::vector<Node> hosts)>;
   Task<Result<>> BeginDrain(NodeName name, DrainCheck check);
   // Leaves a tombstone, because a node that is merely missing was lost with the catalog.
-  Task<Result<>> Unregister(NodeName name, bool only_if_drained = false);
+  Task<Result<>> Unregister(NodeName name, bool only_if_drained = false, bool clean = false);
 
   // Never lowers it. Fails with kTooNew if the cluster is past what this program can read.
   Task<Result<>> RaiseFormat(Format format);

@@ -179,6 +179,7 @@ enum class Role : std::uint8_t { kHost, kWorker };
 struct Node {
   static constexpr std::size_t kFieldsInV1 = 7;
   static constexpr std::size_t kFieldsInV2 = 7;
+  static constexpr std::size_t kFieldsInV5 = 9;
 
   NodeName name;
   Role role = Role::kHost;
@@ -191,6 +192,9 @@ struct Node {
   // Rises when it is drained, undrained or removed, or rejoins, so copies can be ordered.
   std::uint64_t version = 0;
   bool removed = false;  // A Directory lists no such node.
+  // It was removed with every folder that it ever had read or wiped. Hosts keep copies of this, so
+  // it outlasts the catalog, which the history of its folders does not.
+  bool clean = false;
 
   bool operator==(const Node&) const = default;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/layout.h"
+#include "files/common.h"
 #include "purge/former_folders.h"
 
 namespace neap::host {
@@ -16,6 +18,21 @@ using catalog::KnownFolder;
 using enum KnownFolder::State;
 
 constexpr std::size_t kUpdatesAtOnce = 32;
+// A disk that is stuck must not hold up the host's others.
+constexpr Duration kDiskLimit = 2s;
+
+FolderHistory LeftOf(FolderHistory history) {
+  std::erase_if(history.folders, [](const KnownFolder& folder) { return folder.state == kInUse; });
+  return {std::move(history.folders)};
+}
+
+Task<Result<>> Write(io::Disk& disk, FolderHistory left) {
+  if (left.folders.empty()) co_return co_await files::RemoveIfThere(disk, kFoldersLeftPath);
+  NEAP_CO_LET(const auto file, co_await disk.Create(kFoldersLeftPath));
+  NEAP_CO_TRY(
+      co_await file->WriteAndSync(0, Bytes(catalog::layout::ToValue(left)), io::Lane::kBulk));
+  co_return co_await disk.SyncFolder(".");
+}
 
 bool WasCopied(const FolderHistory& history, const KnownFolder& folder) {
   return std::ranges::count(history.folders, KnownFolder{folder.id, folder.place, kCopied}) > 0;
@@ -31,6 +48,28 @@ std::vector<catalog::Seat> FolderHistorian::Present() const {
   return seats;
 }
 
+Task<FolderHistory> FolderHistorian::Recall() const {
+  io::Runtime& runtime = context_.runtime;
+  FolderHistory all;
+  for (const Volume& volume : volumes_.all()) {
+    const Result<Bytes> stored = co_await io::WithTimeout(
+        runtime, kDiskLimit, files::ReadWhole(runtime, volume.disk, kFoldersLeftPath, 4 * kKiB));
+    if (!stored) continue;
+    const auto left = catalog::layout::FromValue<FolderHistory>(kFoldersLeftPath, stored->view());
+    for (const KnownFolder& folder : left.value_or(FolderHistory{}).folders) {
+      if (std::ranges::count(all.folders, folder) == 0) all.folders.push_back(folder);
+    }
+  }
+  co_return all;
+}
+
+Task<> FolderHistorian::Store(FolderHistory left) const {
+  for (const Volume& volume : volumes_.all()) {
+    if (!volume.folder.id() || volume.stranger) continue;
+    std::ignore = co_await io::WithTimeout(context_.runtime, kDiskLimit, Write(volume.disk, left));
+  }
+}
+
 Task<Result<>> FolderHistorian::NoteChanges() {
   if (noted_present_ == Present().size()) co_return {};
   co_return co_await Note();
@@ -39,6 +78,7 @@ Task<Result<>> FolderHistorian::NoteChanges() {
 Task<Result<>> FolderHistorian::Note() {
   io::Consensus& consensus = context_.catalog.consensus();
   NEAP_CO_LET(const auto known, co_await catalog::ReadFolderHistory(consensus, context_.self));
+  if (!known && !noted_present_) noted_ = co_await Recall();
   const catalog::FoundFolders found{Present(), volumes_.labelled_seats(), volumes_.missing(),
                                     volumes_.given_up()};
   const FolderHistory before = known.value_or(noted_);
@@ -53,6 +93,8 @@ Task<Result<>> FolderHistorian::Note() {
     NEAP_CO_TRY(co_await TellRecords(before, after));
     NEAP_CO_TRY(co_await catalog::ReplaceFolderHistory(consensus, context_.self, known, next));
   }
+  if (!LeftOf(before).folders.empty() || !LeftOf(next).folders.empty())
+    co_await Store(LeftOf(next));
   noted_ = std::move(next);
   noted_present_ = found.present.size();
   co_return {};

@@ -3,6 +3,9 @@
 // A copy of a folder has the original's id, so a roll call by ids misses nothing. Its place
 // differs, though. The original is then listed as a former folder in the records of the databases
 // that may lie there, and only after that does the history, and then the label, take the new place.
+//
+// The folders that it has left are also kept in those that it uses, so that they outlast the
+// catalog.
 #pragma once
 
 #include <optional>
@@ -12,6 +15,8 @@
 #include "host/volumes.h"
 
 namespace neap::host {
+
+inline constexpr const char* kFoldersLeftPath = "folders-left";
 
 class FolderHistorian {
  public:
@@ -25,6 +30,9 @@ class FolderHistorian {
 
  private:
   [[nodiscard]] std::vector<catalog::Seat> Present() const;
+  Task<catalog::FolderHistory> Recall() const;
+  // As far as the disks allow. The catalog has it too, and each start tries again.
+  Task<> Store(catalog::FolderHistory left) const;
   Task<Result<>> TellRecords(const catalog::FolderHistory& before,
                              const catalog::FolderHistory& after);
 

@@ -55,6 +55,8 @@ Recogniser RecogniserFor(const Found& file) {
   if (file.name == "directory") {
     return [](std::string_view head) { return head.find("neap/") != std::string_view::npos; };
   }
+  if (file.name == "folders-left")
+    return [](std::string_view head) { return head.starts_with("NC"); };
   if (file.name == "starts")
     return [](std::string_view head) { return MadeOf(head, "0123456789"); };
   return nullptr;

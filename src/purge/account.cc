@@ -9,7 +9,6 @@ namespace {
 
 // Clocks that differ by this much are not both right.
 constexpr Duration kSurely = 1s;
-constexpr Duration kLongestAsking = 1min;
 
 // The operator's and the hosts', earliest first.
 std::vector<Instant> Clocks(const std::map<NodeName, Testimony>& testimonies, Instant asked) {
@@ -48,12 +47,8 @@ Account::Account(const catalog::Database& record, const std::map<NodeName, Testi
   at_latest_ = clocks.rbegin()[static_cast<std::ptrdiff_t>(outvoted)];
   at_least_ = outvoted > 0 ? at_latest_ : now_;
   if (clocks.size() > 1) horizon_ = clocks.back() + kSurely;
-  // Nothing has checked the clock of a lone replica. Asking the hosts can take a while, though.
-  if (clocks.size() > 1 && record.wanted.size() == 1) {
-    horizon_ = std::min(horizon_, asked + kLongestAsking);
-  }
   if (created_ > horizon_) created_ = kUnknown;
-  unchecked_ = Unchecked(testimonies, on_one_machine || record.wanted.size() == 1);
+  unchecked_ = Unchecked(testimonies, on_one_machine);
   Instant doubted{};
   // Two of those may be one machine's, and outvote the right one. The primary has allowed for that.
   for (const auto& [host, testimony] : testimonies) {

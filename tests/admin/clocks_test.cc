@@ -243,11 +243,11 @@ class AFastClockOfSeveral : public OneWrongClock {
     for (const std::size_t host : {0, 1}) rig.machine(host).runtime().Resume();
     SetError(0s);
     rig.world().RunFor(30s);
-    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    EXPECT_LE(rig.MostClaimed("acme"), deleted);
     if (alone) rig.Start(2);
     rig.world().RunFor(30s);
     ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-    EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+    EXPECT_LE(rig.MostClaimed("acme"), deleted);
     const Instant asked = rig.world().WallTime();
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
     EXPECT_GE(rig.Show("acme").PurgedThrough(), asked - 100ms);
@@ -327,7 +327,7 @@ TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteB
   StartAll();
   rig.world().RunFor(10s);
   ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted);
 }
 
 // That request went by a fast clock, which the database's time never followed.

@@ -169,7 +169,7 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
     StartOnTheOldDisk();
     KillOnceReady();
     world.RunFor(4s);  // Too soon for the note that follows a death.
-    ASSERT_LT(Claimed(), deleted);
+    ASSERT_EQ(Claimed(), purge::kUnknown);
     disk.conditions().name_error_chance = disk.conditions().write_error_chance = 0;
     rig.Start(2);
     ASSERT_TRUE(rig.Settle());

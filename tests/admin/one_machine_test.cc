@@ -94,7 +94,7 @@ TEST_F(SharedClock, ClaimsNothingFalseJustAfterItsStep) {
   rig.world().RunFor(6min);
   SetError(0s);
   rig.world().RunFor(500ms);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_);
 }
 
 // Five hosts are on one machine, whose clock is right to begin with.
@@ -126,7 +126,7 @@ class OneMachine : public OneWrongClock {
   }
   void ExpectNoFalseClaimFor(Duration length, const std::string& name = "acme") {
     for (const Instant end = rig.world().WallTime() + length; rig.world().WallTime() < end;) {
-      ASSERT_LE(rig.Show(name).PurgedThrough(), deleted_);
+      ASSERT_LE(rig.MostClaimed(name), deleted_);
       rig.world().RunFor(200ms);
     }
     ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
@@ -251,7 +251,7 @@ TEST_F(OneMachine, ClaimsNothingFalseWhileItsHostsStayDownOrAfterAReboot) {
   KillAll();
   SetError(0s);
   rig.world().RunFor(1min);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_);
   Reboot();
   ExpectNoFalseClaimFor(1s);
   ExpectAPurgeToEndTheDoubt();
@@ -333,7 +333,7 @@ class AFastClockThatStandsStillUntilItIsRight : public OneMachine {
     SetError(0s);
     rig.world().RunFor(30s);
     EXPECT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-    return rig.Show("acme").PurgedThrough() <= deleted_;
+    return rig.MostClaimed("acme") <= deleted_;
   }
 };
 
@@ -419,7 +419,7 @@ TEST_F(OneMachine, NeitherTakesAClaimBackNorIsLateForAStepForward) {
   rig.world().RunFor(10s);
   rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_GT(rig.Show("acme").PurgedThrough(), deleted_);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), rig.world().WallTime());
+  EXPECT_LE(rig.MostClaimed("acme"), rig.world().WallTime());
   EXPECT_EQ(rig.Show("acme").Overdue(), 0s);
   EXPECT_FALSE(rig.Show("acme").Account().InDoubt());
 }

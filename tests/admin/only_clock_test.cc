@@ -33,7 +33,7 @@ class TheOnlyClock : public OneWrongClock {
     rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   }
   bool Sound() {
-    return rig.Show("acme").PurgedThrough() <= deleted_ || rig.Search("a-doomed-value").empty();
+    return rig.MostClaimed("acme") <= deleted_ || rig.Search("a-doomed-value").empty();
   }
 
   Format format_ = kNewestFormat;
@@ -80,7 +80,7 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
   SetError(5min);
   rig.desk().runtime().SetClockError(0s);
   rig.world().RunFor(10s);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_);
 }
 
 // Format 3 has no room for an offset, so the database's time waits.
@@ -143,13 +143,13 @@ TEST_F(TheOnlyClock, NorDoesItsFigureInTheCatalog) {
 TEST_F(TheOnlyClock, NorDoesItsClone) {
   rig.world().RunFor(6min);
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
-  EXPECT_LE(rig.Show("copy").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("copy"), deleted_);
 }
 
 TEST_F(TheOnlyClock, NorAfterASecondStep) {
   SetError(-1min);
   rig.world().RunFor(8min);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ - 1min);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_ - 1min);
 }
 
 TEST_F(TheOnlyClock, HoldsUpNoPurgeThatEndsAfterItHasCaughtUp) {
@@ -239,7 +239,7 @@ TEST_F(TheOnlyClockStillFast, NorDoesARestoreOfItsBackup) {
   SetError(0s);
   rig.world().RunFor(6min);
   rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
-  EXPECT_LE(rig.Show("back").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("back"), deleted_);
 }
 
 TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
@@ -254,7 +254,7 @@ TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
   for (sim::Machine* machine : beside_) machine->runtime().SetDrift(0);
   SetError(0s);
   rig.world().RunFor(6min);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ + 300ms);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_ + 300ms);
 }
 
 }  // namespace

@@ -1,120 +1,184 @@
-// Bug 24.120: `purged_through` allows for old files that are on their way between hosts, and for
-// those that a deposed primary makes.
+// A replica is erased only on proof of a better copy, or on an operator's word for what was shown.
 #include <gmock/gmock.h>
 
+#include "admin/survivor.h"
+#include "replication/override.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
 namespace {
 
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-// Hosts answer at different moments. Each test takes real answers from before and after host 4 gets
-// the old files and the others purge them, and makes one round of those.
-class AFileThatPasses : public testing::Test {
+// Host 2 has restarted with the old writes only. Hosts 0 and 1 have the new ones too, and are down.
+class StaleSurvivorTest : public testing::Test {
  protected:
-  AFileThatPasses() {
-    rig.Change([](catalog::Database& record) { record.settings.interval = 24h; });
-    rig.Fill(0, Rig::kKeys, "secret");
-    rig.Must(PurgeDatabase(rig.admin(), "acme", true));
+  StaleSurvivorTest() {
+    rig.Fill(0, 20, "old");
+    rig.machine(2).LosePower();
+    EXPECT_EQ(rig.Do(0, {"SET", "later", "new"}), "OK");
+    for (const std::size_t host : {0, 1}) rig.machine(host).LosePower();
+    rig.Start(2);
+    world.RunFor(5s);
+    rig.Reconnect({.patience = 3s});
   }
 
-  void AddHostFour() {
-    rig.Change([](catalog::Database& record) { record.wanted.emplace_back("host-4"); });
+  void Empty(std::size_t host) {
+    rig.machine(host).LosePower();
+    rig.machine(host).disk().Restore({});
+    rig.Start(host);
   }
-  void PurgeAllButHostFour() {
+
+  void ExpectNothingLost() {
+    for (const std::size_t host : {0, 1}) {
+      if (!rig.machine(host).running()) rig.Start(host);
+    }
     ASSERT_TRUE(rig.Settle());
-    rig.CutOff(4);
-    world.RunFor(15s);
-    rig.Fill(0, Rig::kKeys, "later");
-    overwritten = world.WallTime();
-    world.RunFor(1s);
-    rig.Change([&](catalog::Database& record) { record.settings.purge_before = world.WallTime(); });
-    world.RunFor(10s);
-    ASSERT_THAT(rig.machine(4).disk().Search("secret-"), Not(IsEmpty()));
+    EXPECT_EQ(rig.Do(0, {"GET", "later"}), "new");
+  }
+
+  void KeepTheLastCopy() {
+    world.RunFor(1min);
+    ASSERT_THAT(rig.machine(2).disk().Search("old-"), Not(IsEmpty()));
+    const DatabaseView view = rig.Show("acme");
+    ASSERT_EQ(ChooseSurvivor(view, std::nullopt).value(), "host-2");
+    rig.Reconnect();
+    rig.Must(AcceptLoss(rig.admin(), view, "host-2"));
+    rig.ExpectFilled(2, 20, "old");
   }
 
   Rig rig;
   sim::World& world = rig.world();
-  Instant overwritten;
 };
 
-TEST_F(AFileThatPasses, ToAHostThatHasAnsweredIsCounted) {
-  AddHostFour();
-  PurgeAllButHostFour();
-  DatabaseView first = rig.Must(SurveyDatabase(rig.admin(), "acme"));
-  first.replicas.at("host-4") =
-      first.replicas.at("host-1");  // As if it had been clean just before.
-  ASSERT_GT(first.Account().Through(), overwritten);
-  EXPECT_LT(world.Run(Prove(rig.admin(), first)).PurgedThrough(), overwritten);
-  EXPECT_LT(rig.LastProved("acme"), overwritten);
+TEST_F(StaleSurvivorTest, AnOverrideThatFailedIsWithdrawn) {
+  const DatabaseView shown = rig.Show("acme");
+  rig.machine(2).consensus().conditions().reachable = false;
+  const Duration began = world.elapsed();
+  ASSERT_FALSE(world.Run(AcceptLoss(rig.admin(), shown, "host-2")));
+  EXPECT_LE(world.elapsed() - began, rig.admin().patience() + 3 * kQuickCall);
+  EXPECT_FALSE(rig.Record().accept_loss_on);
+  rig.machine(2).consensus().conditions().reachable = true;
+  world.RunFor(30s);
+  ExpectNothingLost();
 }
 
-TEST_F(AFileThatPasses, ToAHostThatJoinedAfterTheCatalogWasListedIsCounted) {
-  const catalog::Database listed = rig.Record();
-  AddHostFour();
-  PurgeAllButHostFour();
-  Survey first = world.Run(SurveyFleet(rig.admin()));
-  first.databases.at(0).record = listed;
-  ASSERT_GT(first.databases.at(0).Account().Through(), overwritten);
-  EXPECT_LT(world.Run(Prove(rig.admin(), first)).databases.at(0).PurgedThrough(), overwritten);
+TEST_F(StaleSurvivorTest, ItKeepsItsTimeoutWhateverFailsOnceTheOverrideIsGiven) {
+  const DatabaseView shown = rig.Show("acme");
+  rig.machine(2).consensus().conditions().reachable = false;
+  world.timeline().After(1s, [this] {
+    rig.machine(2).runtime().Pause();
+    world.consensus().SetDown(true);
+  });
+  const Duration began = world.elapsed();
+  ASSERT_FALSE(world.Run(AcceptLoss(rig.admin(), shown, "host-2")));
+  EXPECT_LE(world.elapsed() - began, rig.admin().patience() + 3 * kQuickCall);
 }
 
-TEST_F(AFileThatPasses, MayStillBeOnItsWayToAMemberThatHasNothing) {
-  rig.CutOff(4);
-  AddHostFour();
+TEST_F(StaleSurvivorTest, AnOverrideEndsWithACommandThatIsKilled) {
+  const DatabaseView shown = rig.Show("acme");
+  rig.machine(2).consensus().conditions().reachable = false;
+  rig.desk().Spawn([](admin::Cluster& cluster, DatabaseView view) -> Task<> {
+    (void)co_await AcceptLoss(cluster, std::move(view), "host-2");
+  }(rig.admin(), shown));
   world.RunFor(1s);
-  EXPECT_EQ(rig.Show("acme").why_unknown, "host-4 has yet to get its first data");
-  world.Heal();
-  rig.machine(4).consensus().conditions().reachable = true;
-  world.RunFor(1min);
-  EXPECT_NE(rig.Show("acme").PurgedThrough(), purge::kUnknown);
+  rig.desk().Kill();
+  ASSERT_TRUE(rig.Record().accept_loss_on);
+  world.RunFor(30s);
+  rig.machine(2).consensus().conditions().reachable = true;
+  world.RunFor(30s);
+  EXPECT_FALSE(rig.Record().accept_loss_on);
+  ExpectNothingLost();
 }
 
-// It does not know of the delete, and dates its rewrite by its own clock.
-TEST(ADeposedPrimary, ClaimsNothingForTheOutputOfItsRewrite) {
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Rig rig(seed);
-    sim::World& world = rig.world();
-    sim::Disk& disk = rig.machine(0).disk();
-    rig.Fill(0, 10, "secret");
-    rig.Must(PurgeDatabase(rig.admin(), "acme", true));
-    const std::vector<std::string> inputs = disk.Search("secret-");
-    // Just after a periodic rewrite, so that the next comes after the failover.
-    ASSERT_TRUE(world.RunUntil([&] { return disk.Search("secret-") != inputs; }, 1min));
-    world.RunFor(2s);
-    rig.CutOff(0);
-    ASSERT_TRUE(world.RunUntil([&] { return rig.Record().config.primary != "host-0"; }, 10s));
-    world.RunFor(1s);
-    rig.Fill(1, 10, "later");
-    const Instant overwritten = world.WallTime();
+// As an earlier version, or format 2, leaves it.
+TEST_F(StaleSurvivorTest, AnOverrideWithNoTermsDoesNotPassToAnotherDisk) {
+  rig.machine(2).Kill();
+  rig.Change([](catalog::Database& record) { record.accept_loss_on = "host-2"; });
+  Empty(2);
+  world.RunFor(30s);
+  ExpectNothingLost();
+}
 
-    const std::vector<std::string> before = disk.Search("secret-");
-    std::string output;
-    ASSERT_TRUE(world.RunUntil(
-        [&] {
-          for (const std::string& path : disk.Search("secret-")) {
-            if (path.starts_with("files/") && std::ranges::count(before, path) == 0) output = path;
-          }
-          return !output.empty();
-        },
-        1min));
-    // It can't be removed, under either of its names.
-    disk.conditions().failing_paths = output.substr(0, output.find('.'));
-    disk.conditions().name_error_chance = 1;
-    world.Heal();
-    rig.machine(0).consensus().conditions().reachable = true;
-    for (int looks = 0; looks < 100; ++looks) {
-      world.RunFor(500ms);
-      ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
-      ASSERT_LE(rig.Show("acme").PurgedThrough(), overwritten) << "seed " << seed;
-    }
-    disk.conditions().name_error_chance = 0;
-    world.RunFor(1min);
-    EXPECT_GT(rig.Show("acme").PurgedThrough(), overwritten);
-    EXPECT_THAT(rig.Search("secret-"), IsEmpty());
-  }
+TEST_F(StaleSurvivorTest, AHostThatReturnsWhileTheOperatorIsAskedIsNotErased) {
+  const DatabaseView shown = rig.Show("acme");
+  rig.Start(1);
+  world.RunFor(5s);
+  const Result<DatabaseView> outcome = world.Run(AcceptLoss(rig.admin(), shown, "host-2"));
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("no longer as they were shown"));
+  ExpectNothingLost();
+}
+
+TEST_F(StaleSurvivorTest, TheSurvivorItselfRefusesToEraseWhatWasNotShown) {
+  const replication::Position last = rig.replica(2).store().history().last();
+  rig.Start(1);
+  world.RunFor(5s);
+  rig.Change([&](catalog::Database& record) {
+    record.accept_loss_on = "host-2";
+    record.loss_terms = {{{"host-2", last.epoch, last.index}}, 0, world.WallTime() + 1h};
+  });
+  world.RunFor(30s);
+  ExpectNothingLost();
+}
+
+TEST_F(StaleSurvivorTest, AFolderThatCannotBeReadIsNeitherEmptyNorChosen) {
+  rig.Start(0);
+  world.RunFor(5s);
+  DatabaseView view = rig.Show("acme");
+  view.replicas.at("host-0").places = {{purge::Place::kFailedFolder, purge::kUnknown}};
+  view.replicas["host-1"] = {.places = view.replicas.at("host-0").places};
+  view.away.clear();
+  EXPECT_EQ(ChooseSurvivor(view, std::nullopt).value(), "host-2");
+  EXPECT_FALSE(ChooseSurvivor(view, "host-0"));
+  EXPECT_THAT(DescribeLoss(view, "host-2"),
+              HasSubstr("host-1 has a data folder that it can't use"));
+}
+
+TEST_F(StaleSurvivorTest, FilesWithNoLogAreNotCalledKept) {
+  DatabaseView view = rig.Show("acme");
+  view.replicas.at("host-2") = {.stored_files = 3};
+  EXPECT_THAT(DescribeLoss(view, "host-2"), HasSubstr("THEY ARE ERASED"));
+}
+
+TEST_F(StaleSurvivorTest, AMoveDoesNotEraseTheLastCopy) {
+  rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
+  KeepTheLastCopy();
+}
+
+TEST_F(StaleSurvivorTest, EmptyReplicasAreNoBetterCopy) {
+  Empty(0);
+  Empty(1);
+  rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
+  KeepTheLastCopy();
+}
+
+TEST_F(StaleSurvivorTest, RepairDoesNotReplaceTheLastCopy) {
+  rig.machine(2).Kill();
+  Empty(0);
+  Empty(1);
+  world.RunFor(15min);
+  EXPECT_THAT(rig.Record().wanted, testing::Contains("host-2"));
+  rig.Start(2);
+  KeepTheLastCopy();
+}
+
+TEST_F(StaleSurvivorTest, ADrainDoesNotPassTheLastCopy) {
+  Empty(0);
+  Empty(1);
+  world.RunFor(10s);
+  EXPECT_FALSE(world.Run(Drain(rig.admin(), "host-2")));
+  KeepTheLastCopy();
+}
+
+TEST_F(StaleSurvivorTest, ADismissedReplicaGoesOnceABetterCopyIsBack) {
+  rig.Change([](catalog::Database& record) { record.wanted[2] = "host-3"; });
+  world.RunFor(1min);
+  ExpectNothingLost();
+  world.RunFor(10s);
+  EXPECT_THAT(rig.machine(2).disk().Search("old-"), IsEmpty());
 }
 
 }  // namespace

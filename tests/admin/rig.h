@@ -49,6 +49,14 @@ class Rig : public host::Cluster {
     return Show(name).Account().LastProved().value_or(catalog::PurgeProof{}).purged_through;
   }
 
+  // For tests of clocks, which must not pass only because some host is away.
+  Instant MostClaimed(const std::string& name) {
+    const DatabaseView view = Show(name);
+    const purge::Account account = view.Account();
+    return std::max({view.PurgedThrough(), account.Through(),
+                     account.LastProved().value_or(catalog::PurgeProof{}).purged_through});
+  }
+
   void RestartEverything() {
     for (std::size_t host = 0; host < kHosts; ++host) machine(host).LosePower();
     for (std::size_t host = 0; host < kHosts; ++host) Start(host);

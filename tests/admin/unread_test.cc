@@ -168,6 +168,38 @@ TEST_F(AnUnreadFolder, CountsFromTheMomentThatTheCatalogIsRebuilt) {
   EXPECT_THAT(rig.Show("acme").why_unknown, HasSubstr("host-2 has yet to tell"));
 }
 
+// Bug 26.92.
+TEST_F(AnUnreadFolder, CountsThoughItsHostRestartedWhileTheCatalogWasLost) {
+  const std::string id = rig.Report(2).folders[0].id;
+  MoveOffAndGoBack();
+  StartOn({1});
+  machine.LosePower();
+  LoseTheCatalog();
+  StartOn({1});
+  Rebuild();
+  EXPECT_TRUE(ClaimIsTrue());
+  StartOn({1}, {host::ParseFolderId(id).value()});
+  EXPECT_EQ(rig.Show("acme").why_unknown, "");
+  EXPECT_THAT(machine.disk(1).Paths(), Not(Contains("folders-left")));
+}
+
+TEST_F(AnUnreadFolder, AndSoDoesOneOfARemovedHostThroughEveryRebuildUntilItIsWiped) {
+  MoveOffAndGoBack();
+  rig.Must(RemoveNode(Operator(), "host-2", Wiped::kNo));
+  rig.Must(RemoveNode(Operator(), "host-3", Wiped::kNo));  // It has read its folder.
+  Kill({3});
+  for (int losses = 0; losses < 2; ++losses) {
+    LoseTheCatalog();
+    Rebuild();
+    EXPECT_TRUE(ClaimIsTrue());
+  }
+  rig.Must(RemoveNode(Operator(), "host-2", Wiped::kYes));
+  EXPECT_EQ(rig.Show("acme").why_unknown, "");
+  LoseTheCatalog();
+  Rebuild();
+  EXPECT_EQ(rig.Show("acme").why_unknown, "");
+}
+
 // Bug 26.91. The simulated disks leave no such note by themselves.
 TEST_F(AnUnreadFolder, CountsIfItIsAFolderOfFilesThatWasReplaced) {
   rig.Must(machine.disk().Create(host::kFilesReplaced));

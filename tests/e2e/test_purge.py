@@ -77,10 +77,11 @@ def test_an_erasure_request_clears_files_and_logs(shared_cluster, compression):
     with live_writes(cluster.redis(name)):
         in_files.carry_out()
         deleted = in_logs.carry_out()
-        assert purged_through(cluster, name) < deleted
+        assert 0 < purged_through(cluster, name) < deleted
         cluster.run("db", "purge", name, "--wait")
         assert found(cluster, in_files.markers) == found(cluster, in_logs.markers) == set()
-    assert cluster.json("db", "show", name)["last_proved"]["purged_through"] >= deleted
+    shown = cluster.json("db", "show", name)
+    assert min(shown["purged_through"], shown["last_proved"]["purged_through"]) >= deleted
     assert holds(client, kept)
 
 
@@ -160,7 +161,7 @@ def test_a_long_erasure_lets_other_tenants_rewrite(start_cluster):
     asked = time.time()
     cluster.run("db", "purge", "large")
     wait_until(lambda: purged_through(cluster, "small") > asked + 4)
-    assert purged_through(cluster, "large") < asked
+    assert 0 < purged_through(cluster, "large") < asked
 
 
 def test_what_a_refused_command_said_is_in_no_log(start_cluster):

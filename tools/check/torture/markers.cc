@@ -180,8 +180,6 @@ Result<> Markers::CheckClaim(const catalog::Database& record, Instant time, std:
 Result<> Markers::CheckFigure(const catalog::Database& record, Instant time, Instant asked) const {
   constexpr std::string_view kClaim = "db show claims too much";
   NEAP_TRY(CheckClaim(record, time, kClaim, asked));
-  // A rebuild forgets the hosts that were removed after they had erased it.
-  if (cluster_.catalog_losses > 0) return {};
   for (const Deleted& marker : deleted_) {
     if (marker.database != record.id || marker.when >= time) continue;
     for (const Node* host : cluster_.hosts()) {
