@@ -327,7 +327,7 @@ TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteB
   StartAll();
   rig.world().RunFor(10s);
   ASSERT_THAT(rig.Search("a-doomed-value"), testing::Not(IsEmpty()));
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted);
 }
 
 // That request went by a fast clock, which the database's time never followed.

@@ -78,7 +78,7 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
   SetError(5min);
   rig.desk().runtime().SetClockError(0s);
   rig.world().RunFor(10s);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_);
 }
 
 // Format 3 has no room for an offset, so the database's time waits.
@@ -141,13 +141,13 @@ TEST_F(TheOnlyClock, NorDoesItsFigureInTheCatalog) {
 TEST_F(TheOnlyClock, NorDoesItsClone) {
   rig.world().RunFor(6min);
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
-  EXPECT_LE(rig.Show("copy").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("copy"), deleted_);
 }
 
 TEST_F(TheOnlyClock, NorAfterASecondStep) {
   SetError(-1min);
   rig.world().RunFor(8min);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ - 1min);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_ - 1min);
 }
 
 TEST_F(TheOnlyClock, HoldsUpNoPurgeThatEndsAfterItHasCaughtUp) {
@@ -237,7 +237,7 @@ TEST_F(TheOnlyClockStillFast, NorDoesARestoreOfItsBackup) {
   SetError(0s);
   rig.world().RunFor(6min);
   rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
-  EXPECT_LE(rig.Show("back").PurgedThrough(), deleted_);
+  EXPECT_LE(rig.MostClaimed("back"), deleted_);
 }
 
 TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
@@ -252,7 +252,7 @@ TEST_F(TheOnlyClockStillFast, NorIfItIsSlewedBack) {
   for (sim::Machine* machine : beside_) machine->runtime().SetDrift(0);
   SetError(0s);
   rig.world().RunFor(6min);
-  EXPECT_LE(rig.Show("acme").PurgedThrough(), deleted_ + 300ms);
+  EXPECT_LE(rig.MostClaimed("acme"), deleted_ + 300ms);
 }
 
 }  // namespace
