@@ -52,7 +52,7 @@ The machine was shared, at a load of 35 to 105 on 32 cores, so the rates compare
 
 "Held" allows a job to go with a pop whose connection was cut: that is [a stated limit](limits-with-no-fix.md#a-pop-whose-reply-is-not-read).
 
-**Jobs still go with `outcome unknown`.** In the first run that is marked, a primary was frozen while its own client read a stream with `NOACK`. A replaced primary recovers only pops from lists.
+**Jobs still go with `outcome unknown`.** In the first run that is marked, two reads of a stream with `NOACK` got it while a primary was frozen, most likely its own clients'. A replaced primary recovers only pops from lists.
 In the second, a database of two replicas lost its primary while every sync took 1.2 s, and requests ran out of their 4 s. 80 pops got that reply, and 78 were cut off by kills.
 The replies are true, and [the manual](../docs/tenants.md#errors) names both cases. A queue that must lose nothing needs `BLMOVE`, or a stream without `NOACK`.
 
