@@ -61,6 +61,8 @@ The [manual](../README.md#manual) has the current ones.
 | [The protocol](redis-protocol.md) | A pipeline is one transaction | One log entry and one forward for all of its commands |
 | [One moment](one-moment.md) | Run a dated write again only if somebody has used its keys | No lock is over before it is seen, and other slow writes hold up no reader |
 | [Collections](collections.md) | Find orphaned members before a rewrite; one counted tree for lists, sorted sets and streams | Redis's types, scripts and messages, all purged in one interval |
+| [Late writes](late-writes.md) | Look for a late write's client once, and then let the write hold its keys | After a stall 3,900 writes a second come back, where 100 did; six open bugs end |
+| [Busy queues](busy-queues.md) | The next workers wait at the primary | With hosts 3 ms apart, six to sixteen times the jobs, in Redis's order |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
 | [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |

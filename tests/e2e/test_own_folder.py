@@ -30,8 +30,11 @@ def plant(folder, name):
 def stop_with_the_only_copy(cluster):
     """Stops the hosts, and empties host-1, so that no peer makes up for what host-0 loses."""
     cluster.kill("host")
-    for part in ("log", "checkpoints", "files"):
+    for part in ("log", "checkpoints"):
         shutil.rmtree(cluster.dir / "host-1" / part)
+    # This folder stays, since purges rightly name one that may only have been moved.
+    for file in (cluster.dir / "host-1" / "files").iterdir():
+        file.unlink()
 
 
 def what_host_0_has(cluster):

@@ -1,0 +1,41 @@
+# A quick CI
+
+CI took 52 minutes, and had refused four of eight submissions: for a full disk, and for tests that failed by chance.
+
+## What changed
+
+| change | what it gained |
+| --- | --- |
+| The preset sets ccache's `base_dir` to the checkout, and turns `hash_dir` off | A second checkout compiles nothing, where it took 112 CPU-minutes |
+| An old release is built once on a machine, and kept in `~/.cache/neap` | Five builds, about 5 minutes, in every later run |
+| A test's folders go when it passes, after all of its teardowns | A run of the end-to-end tests leaves 247 MB, from 12 GB. `.ci/run` clears that between stages |
+| Under the sanitizers, only a fault run and a flood use real processes | The rest moved to `make soak` |
+| clang-tidy reads what has changed since the last release, and each changed header through one source | All of it is in `make soak` |
+| Style runs beside the build, and clang-tidy and the sanitizers' builds beside each other | |
+
+An earlier try removed `tmp_path` in a fixture, which ran before the teardowns of two others that read it. The report of the teardown comes after all of them.
+
+The tests of real processes in the release build still run alone. They judge time, and compilers beside them would share their disk and caches whatever their priority.
+
+## A disk that is nearly full
+
+A host calls its disk nearly full by the share that is free, so tests depended on what else the machine stored. Three ways were weighed.
+
+- **A tmpfs** has a known size, but its syncs are free. It would have hidden 24.121.
+- **A file system in a file** needs root and a loop device, and doubles each sync.
+- **A preloaded `statvfs`** keeps the real disk and its real free bytes, and reports it as at least half empty. That was chosen: `tests/e2e/roomy_disk.c`.
+
+It covers `tests/e2e`. The known issues, which are expected to fail, don't have it.
+
+## Tests that failed by chance
+
+| test | cause | fix |
+| --- | --- | --- |
+| `test_ten_thousand_connections` | A request in flight cost 17 KiB, and the test's figure depended on how many were in flight at once: 6 KiB for each connection as a rule, and 20 if a backup paused. The router's coroutines kept a whole catalog record in each temporary | That record is on the heap. The test now pauses a backup, so it always sees the worst case, and has the same limit |
+| two floods | Probably [24.121](bugs/24.121-parts-outran-the-disk.md) | See that page |
+
+## Every run
+
+| commit | the machine | result |
+| --- | --- | --- |
+| 56bcfb77 | load of 80 to 100 from other work | Failed after 12 minutes, in two end-to-end tests. The journal's index named two pages that were not yet merged. And a test's set-up removed a host's `files` folder, which purges now rightly name (26.91); it now empties that folder, and asserts the same |
