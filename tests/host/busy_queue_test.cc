@@ -18,10 +18,18 @@ class BusyQueue : public testing::Test {
  protected:
   BusyQueue() {
     for (std::size_t host = 0; host < 4; ++host) {
+      Options options = cluster_.OptionsOf(host);
+      options.memory_bytes = options.cache_bytes = 64 * kMiB;
+      cluster_.machine(host).Kill();
       cluster_.machine(host).network().conditions().latency = {1400us, 1600us};
+      cluster_.Start(host, options);
     }
-    cluster_.Change([](catalog::Database& record) { record.settings.interval = 20min; });
-    world_.RunFor(5s);
+    cluster_.Change([](catalog::Database& record) {
+      record.settings.interval = 20min;
+      record.settings.slice_bytes = 32 * kMiB;
+    });
+    EXPECT_TRUE(cluster_.Settle());
+    world_.RunFor(10s);
   }
 
   Task<> Repeat(std::size_t host, std::function<Command()> command,
@@ -114,6 +122,13 @@ TEST_F(BusyQueue, OrWithWorkersAtThePrimaryThatMoveTheirJobs) {
   ExpectFullSpeed(16, push_, 50, {"BLMOVE", "q", "taken", "RIGHT", "LEFT", "0"}, 0);
 }
 
+TEST_F(BusyQueue, OrWithTheConsumersOfAStream) {
+  ASSERT_EQ(cluster_.Do(0, {"XGROUP", "CREATE", "q", "g", "$", "MKSTREAM"}), "OK");
+  ExpectFullSpeed(
+      16, {"XADD", "q", "*", "is", "job"}, 500,
+      {"XREADGROUP", "GROUP", "g", "c", "COUNT", "1", "BLOCK", "0", "STREAMS", "q", ">"});
+}
+
 // Its try is at the primary as it closes, and the push is sent just after its host has seen that.
 TEST_F(BusyQueue, AWorkerThatHasJustClosedTakesNoJob) {
   Tenant producer(cluster_, laptop_, 0);
@@ -142,6 +157,26 @@ TEST_F(BusyQueue, AWorkersTimeRunsOutThoughItsTryIsAtThePrimary) {
   producing_ = false;
   worker.Send({"BRPOP", "q", "0.05"});
   EXPECT_EQ(worker.Receive(200ms), "(nil)");
+}
+
+// Bug 26.10. Nothing else renews its host's link, and a try whose fence closed would lose its
+// place.
+TEST_F(BusyQueue, AWorkerOfAnIdleHostIsServedFirstAllThroughItsStay) {
+  Tenant producer(cluster_, laptop_, 0);
+  Tenant worker(cluster_, laptop_, kForwarder);
+  StartWorkers(20, pop_, 0);
+  cluster_.machine(kForwarder).network().conditions().latency = {1ms, 30ms};
+  for (Duration wait = 70ms; wait < 130ms; wait += 500us) {
+    StartProducers(8, push_, 0);
+    producing_ = false;
+    worker.Send({"BRPOP", "own", "q", "1"});
+    world_.RunFor(wait);
+    producer.Send({"LPUSH", "own", "job"});
+    producer.Send({"DEL", "own"});
+    EXPECT_EQ(worker.Receive(), "[own job]") << ToSeconds(wait);
+    EXPECT_EQ(producer.Receive(), "1");
+    producer.Receive();
+  }
 }
 
 // A try that is turned away comes back as a new one, so no turn must be kept for it.
