@@ -147,16 +147,16 @@ def test_renew_does_not_claim_every_machine_while_the_catalog_is_lost(deploy):
     assert "Every machine" in neap(*renew).stdout
 
 
-@pytest.mark.parametrize("command", ["rotate", "renew"])
-def test_a_run_that_was_killed_between_key_and_certificate_is_run_again(deploy, command):
+@pytest.mark.parametrize("command, done", [("rotate", "Step 1 of 3"), ("renew", "Every machine")])
+def test_a_run_that_was_killed_between_key_and_certificate_is_run_again(deploy, command, done):
     """Bug 24.40."""
     fleet = deploy(True)
     shutil.copy(fleet.site / "machines" / MACHINES[0] / "credentials/key.pem",
                 fleet.site / "credentials/key.pem")
     assert "key values mismatch" in fleet.cluster.run("status", check=False).stderr
-    wait_until(lambda: any(words in neap("credentials", command, "--dir", fleet.site,
-                                         check=False).stdout
-                           for words in ("Step 1 of 3", "Every machine")))
+    # A step is refused until every node has registered.
+    wait_until(lambda: done in neap("credentials", command, "--dir", fleet.site,
+                                    check=False).stdout)
     assert fleet.cluster.json("status")["catalog"] == "ok"
 
 
