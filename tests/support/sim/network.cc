@@ -203,8 +203,8 @@ void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   if (peer_->closed_) {
     // A machine that has rebooted knows nothing of the connection, and says so.
     const bool heard = home_.Reaches(peer_->home_) && peer_->home_.Reaches(home_);
-    if (heard && inbound_.empty()) Break(Lag(), "Connection reset by peer");
-    reset_ = reset_ || heard;
+    if (heard && inbound_.empty()) return Break(Lag(), "Connection reset by peer");
+    if (heard) Later(home_.conditions_.latency.most, [](Socket& self) { self.reset_ = true; });
     return;
   }
   if (peer_->broken_) return;
