@@ -1,4 +1,6 @@
-# What the fixes of 0.3 cost a request
+# What fixes cost a request
+
+## The fixes of 0.3
 
 Version 0.2 and the fixes ran in turn on a 32-core VM that ran nothing else, with three hosts and no TLS. Figures are in thousands: the median, and the range.
 In some runs the VM's own host took much of its processor time, and those are the low ends. Every median lies within 0.2's range, so a cost of a few percent would not show.
@@ -41,3 +43,19 @@ The later fixes, by `redis-benchmark` as above, five runs each. The VM's host to
 | `LPOP` | 79.8 (66.4 to 108) | 78.1 (66.6 to 109) | 0.98 |
 
 In the two runs of each that the host left alone, `GET` made 784 and 870 before, and 805 and 788 after.
+
+## The rules of 0.6
+
+`make bench BENCH='confirm-near --runs 1'`, with 0.5 and 6908f7da in turn, three times each, on a 32-core VM that ran nothing else. Three hosts were on loopback, with no TLS, and the data was in memory.
+The rules were timed together, and not one by one.
+
+| a second | 0.5 | 6908f7da | ratio of medians |
+| --- | --- | --- | --- |
+| `GET`, one client | 4,047; 4,365; 3,861 | 3,918; 4,009; 3,785 | 0.97 |
+| `SET`, one client | 1,539; 1,557; 1,412 | 1,551; 1,646; 1,499 | 1.01 |
+| forwarded `SET`, one client | 1,074; 1,119; 1,103 | 1,209; 938; 1,111 | 1.01 |
+| `GET`, many clients | 146,000; 159,000; 152,000 | 150,000; 160,000; 146,000 | 0.99 |
+| the same, pipeline 16 | 1.59; 1.68; 1.62 million | 1.45; 1.75; 1.51 million | 0.93 |
+| `SET`, many clients | 53,600; 61,500; 57,500 | 54,700; 52,800; 53,400 | 0.93 |
+
+The last is probably a real cost: a `SET` took 48.4 µs of CPU where it took 45.6, and its p99 was 8.3 ms where it was 7.5. It was not traced. The [order of late writes](late-writes.md) is the only new work on that path.
