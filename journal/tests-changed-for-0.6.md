@@ -84,6 +84,7 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 | The simulated network | A write to a closed peer brings a reset though input is unread, as in Linux. After the second reading it takes the link's delay | As strict |
 | `SlowBackup.ShouldGetNothingFromTheHosts...` (expected failure of 4.5) | `GetsPurgedValuesThatTheHostsHoldOnlySealed` | It asserts [a limit](limits-with-no-fix.md), and is no fix |
 | `AFolderThatIsTooNew...`, `test_upgrade.py`, `test_migration.py` | Format 7 is too new, and 0.5 is an old release | As strict |
+| Every end-to-end test | Nodes see a disk that is at least half empty, whatever else is on it | No assertion changed |
 
 ## What is less
 
