@@ -90,7 +90,7 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 
 - A last machine refuses what needs the time, where a worker's clock used to serve. The tests pin the refusal.
 - `AFastClockOfSeveral` lets a new purge end 100 ms short of the time that it was asked for. It allowed nothing.
-- `OldDiskClaims.AndIfItsLastReportIsUsedLate` read a holder's noted time, which is no claim now. It checks only that the figure is unknown while that host is down, and not `last_proved`.
+- `OldDiskClaims.AndIfItsLastReportIsUsedLate` read a holder's noted time, which is no claim now. It checked only that the figure is unknown while that host is down. After this reading it also checks that `last_proved` is from before the disk went back.
 - The audit's promise W39, of a closed client's writes, now has [an exception](late-writes.md#what-no-rule-can-cure).
 
 ## Outside cases that can no longer run as written

@@ -166,10 +166,14 @@ TEST_P(OldDiskClaims, AndIfItsLastReportIsUsedLate) {
   rig.machine(4).network().conditions().latency = {900ms, 900ms};
   for (int tries = 0; tries < 60; ++tries) {
     world.RunFor(30s + (tries * 300ms));
+    const Instant went_back = world.WallTime();
     StartOnTheOldDisk();
     KillOnceReady();
     world.RunFor(4s);  // Too soon for the note that follows a death.
     ASSERT_EQ(Claimed(), purge::kUnknown);
+    const std::optional<catalog::PurgeProof> last = rig.Show("acme").Account().LastProved();
+    ASSERT_TRUE(last);
+    ASSERT_TRUE(last->at <= went_back || last->purged_through < deleted);
     disk.conditions().name_error_chance = disk.conditions().write_error_chance = 0;
     rig.Start(2);
     ASSERT_TRUE(rig.Settle());

@@ -135,7 +135,7 @@ Json FigureJson(Instant purged_through) {
 }
 
 std::string PurgedText(const admin::DatabaseView& view) {
-  const std::string figure = TimeText(view.PurgedThrough(), view.asked);
+  std::string figure = TimeText(view.PurgedThrough(), view.asked);
   const std::optional<catalog::PurgeProof> last = view.Account().LastProved();
   if (view.PurgedThrough() != purge::kUnknown || !last) return figure;
   return fmt::format("{} (at {} it was {})", figure, FormatTime(last->at),
