@@ -85,5 +85,15 @@ Each removed or changed test was compared with its replacement.
 | etcd's start rule (4 tests, and case 20.31) | As strict |
 | `purged_through`, at 3bc623a1 | **Weaker.** A new test file had overwritten `admin/proof_test.cc`, and with it all 13 tests of accepting a loss and keeping the last copy. Nothing failed, so only the diff showed it. Two assertions passed on `null`, one could not fail, and one had moved to `last_proved` for no reason |
 | the same, afterwards | As strict. The file is back, byte for byte |
+| CI and the soak, the upgrade tests, 4.5's test | As strict, provided that the soak is run. `roomy_disk.c` means that no end-to-end test sees a large disk with a small free share |
 
 ## The audit's runs
+
+The README still listed the fixed bugs, so their promises read `open bug` where they did not fail. Seeds 2600 to 2602 were aimed with `--only`, and leave most promises unchecked.
+
+| seed | program | ran | result |
+| --- | --- | --- | --- |
+| 2600 | before | the new drills for purging; a member of etcd rolled back in the storm | **BROKEN:** P3 (4.1 and 24.120), and S12 and S18 (the member panics for good). As intended |
+| 2601 | 3bc623a1 | mixed-up, old and empty folders, and rebuilds: 133 faults, 296,000 requests | None broken. Only 902 of 4,069 readings had a figure; most of the rest waited for a folder to be given up |
+| 2602 | 0e61675a | faults of etcd: 94 faults, 122,000 requests | None broken |
+| 2603 | a build that proved to have none of the fixes | everything | **Broke** P3 (4.1), B3 (23.60) and S18, after which etcd never recovered. It was stopped, and not judged |
