@@ -89,7 +89,7 @@ Each removed or changed test was compared with its replacement.
 
 ## The audit's runs
 
-The README still listed the fixed bugs, so their promises read `open bug` where they did not fail. Seeds 2600 to 2602 were aimed with `--only`, and leave most promises unchecked.
+Until seed 2604 the README still listed the fixed bugs, so their promises read `open bug` where they did not fail. Seeds 2600 to 2602 were aimed with `--only`, and leave most promises unchecked.
 
 | seed | program | ran | result |
 | --- | --- | --- | --- |
@@ -97,3 +97,12 @@ The README still listed the fixed bugs, so their promises read `open bug` where 
 | 2601 | 3bc623a1 | mixed-up, old and empty folders, and rebuilds: 133 faults, 296,000 requests | None broken. Only 902 of 4,069 readings had a figure; most of the rest waited for a folder to be given up |
 | 2602 | 0e61675a | faults of etcd: 94 faults, 122,000 requests | None broken |
 | 2603 | a build that proved to have none of the fixes | everything | **Broke** P3 (4.1), B3 (23.60) and S18, after which etcd never recovered. It was stopped, and not judged |
+| 2604 | 56bcfb77, with all of the roots | everything: 153 faults, 579,000 requests | 55 held; 20 open bug; 48 unchecked; 23 in part; **1 BROKEN: S5** |
+| 2605 | the same, from 0.5 | everything: 165 faults, 626,000 requests | 56 held; 21 open bug; 44 unchecked; 26 in part |
+
+For those two the README no longer listed the fixed bugs. They ran side by side, at a load of 70 to 130.
+
+- **S5.** Five writes paused for 0.25 to 0.67 s during a `SIGTERM`, a move and a drain, where 0.2 s is promised. None failed. The judge did not put that down to a lack of CPU. It was not traced, nor compared with 0.5, and may be 22.170.
+- **Deadlines were undecided** (B5, P2 and P9) in both: many fell between two searches of the disks. The examples that were printed lie between 700 and 940 s. Those promises need a run on a quiet machine.
+- W39 was unchecked in both, and P17 in seed 2605.
+- 56bcfb77 lacks the fixes of 26.90 and 26.91, which only their own scenes have tried.
