@@ -104,5 +104,7 @@ For those two the README no longer listed the fixed bugs. They ran side by side,
 
 - **S5.** Five writes paused for 0.25 to 0.67 s during a `SIGTERM`, a move and a drain, where 0.2 s is promised. None failed. The judge did not put that down to a lack of CPU. It was not traced, nor compared with 0.5, and may be 22.170.
 - **Deadlines were undecided** (B5, P2 and P9) in both: many fell between two searches of the disks. The examples that were printed lie between 700 and 940 s. Those promises need a run on a quiet machine.
-- W39 was unchecked in both, and P17 in seed 2605.
+- W39 was unchecked in both: its drill was not among those that fitted the time.
+- **A gap in the audit, still open.** In seed 2605 no reading had a `last_proved`, and the readings all but ended at 570 s. By the code, the process that asks for claims is forked before the upgrade,
+  and so keeps the earlier program, which `upgrade --finish` shuts out. So that run shows little of the new figures. Seed 2604 checked 3,982 figures and 6,120 readings of `last_proved`.
 - 56bcfb77 lacks the fixes of 26.90 and 26.91, which only their own scenes have tried.
