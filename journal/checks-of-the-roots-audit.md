@@ -85,5 +85,26 @@ Each removed or changed test was compared with its replacement.
 | etcd's start rule (4 tests, and case 20.31) | As strict |
 | `purged_through`, at 3bc623a1 | **Weaker.** A new test file had overwritten `admin/proof_test.cc`, and with it all 13 tests of accepting a loss and keeping the last copy. Nothing failed, so only the diff showed it. Two assertions passed on `null`, one could not fail, and one had moved to `last_proved` for no reason |
 | the same, afterwards | As strict. The file is back, byte for byte |
+| CI and the soak, the upgrade tests, 4.5's test | As strict, provided that the soak is run. `roomy_disk.c` means that no end-to-end test sees a large disk with a small free share |
 
 ## The audit's runs
+
+Until seed 2604 the README still listed the fixed bugs, so their promises read `open bug` where they did not fail. Seeds 2600 to 2602 were aimed with `--only`, and leave most promises unchecked.
+
+| seed | program | ran | result |
+| --- | --- | --- | --- |
+| 2600 | before | the new drills for purging; a member of etcd rolled back in the storm | **BROKEN:** P3 (4.1 and 24.120), and S12 and S18 (the member panics for good). As intended |
+| 2601 | 3bc623a1 | mixed-up, old and empty folders, and rebuilds: 133 faults, 296,000 requests | None broken. Only 902 of 4,069 readings had a figure; most of the rest waited for a folder to be given up |
+| 2602 | 0e61675a | faults of etcd: 94 faults, 122,000 requests | None broken |
+| 2603 | a build that proved to have none of the fixes | everything | **Broke** P3 (4.1), B3 (23.60) and S18, after which etcd never recovered. It was stopped, and not judged |
+| 2604 | 56bcfb77, with all of the roots | everything: 153 faults, 579,000 requests | 55 held; 20 open bug; 48 unchecked; 23 in part; **1 BROKEN: S5** |
+| 2605 | the same, from 0.5 | everything: 165 faults, 626,000 requests | 56 held; 21 open bug; 44 unchecked; 26 in part |
+
+For those two the README no longer listed the fixed bugs. They ran side by side, at a load of 70 to 130.
+
+- **S5.** Five writes paused for 0.25 to 0.67 s during a `SIGTERM`, a move and a drain, where 0.2 s is promised. None failed. The judge did not put that down to a lack of CPU. It was not traced, nor compared with 0.5, and may be 22.170.
+- **Deadlines were undecided** (B5, P2 and P9) in both: many fell between two searches of the disks. The examples that were printed lie between 700 and 940 s. Those promises need a run on a quiet machine.
+- W39 was unchecked in both: its drill was not among those that fitted the time.
+- **A gap in the audit, still open.** In seed 2605 no reading had a `last_proved`, and the readings all but ended at 570 s. By the code, the process that asks for claims is forked before the upgrade,
+  and so keeps the earlier program, which `upgrade --finish` shuts out. So that run shows little of the new figures. Seed 2604 checked 3,982 figures and 6,120 readings of `last_proved`.
+- 56bcfb77 lacks the fixes of 26.90 and 26.91, which only their own scenes have tried.
