@@ -74,7 +74,7 @@ stuck in its log, unable to erase, or removed, with one disk or two; a holder's 
 | --- | --- | --- |
 | 26.90 | a folder that a former holder no longer found, after a rebuild with every host up | Fixed, and the scene holds |
 | 26.91 | a `files` folder that had been unmounted | Fixed, and the scene holds |
-| 26.92 | a former holder that was removed unread, after a later loss of the catalog | Not fixed. `promises.md` states it |
+| 26.92 | a former holder that was removed unread, after a later loss of the catalog | Fixed after this audit: a rebuild keeps which hosts were removed unread. The scene now holds |
 
 ## Changed tests
 
