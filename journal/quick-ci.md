@@ -38,4 +38,4 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 
 | commit | the machine | result |
 | --- | --- | --- |
-| 56bcfb77 | load of 80 to 100 from other work | Failed after 12 minutes, in two end-to-end tests. The journal's index named two pages that were not yet merged. And a test's set-up removed a host's `files` folder, which purges now rightly name (26.91); it now empties that folder, and asserts the same |
+| 56bcfb77 | load of 80 to 100 from other work | Failed after 12 minutes, in two end-to-end tests. The journal's index named two pages that were not yet merged. And a test's set-up removed a host's `files` folder, which purges now rightly name (26.91); it now deletes the note, as the manual says |

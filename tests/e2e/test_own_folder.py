@@ -30,11 +30,8 @@ def plant(folder, name):
 def stop_with_the_only_copy(cluster):
     """Stops the hosts, and empties host-1, so that no peer makes up for what host-0 loses."""
     cluster.kill("host")
-    for part in ("log", "checkpoints"):
+    for part in ("log", "checkpoints", "files"):
         shutil.rmtree(cluster.dir / "host-1" / part)
-    # This folder stays, since purges rightly name one that may only have been moved.
-    for file in (cluster.dir / "host-1" / "files").iterdir():
-        file.unlink()
 
 
 def what_host_0_has(cluster):
@@ -63,7 +60,9 @@ def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster,
 
     cluster.up()
     assert what_host_0_has(cluster).get("key") == b"value"
-    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+    # Nothing tells host-1 that its old `files` was deleted, and not moved aside.
+    (cluster.dir / "host-1" / "files-was-replaced").unlink()
+    wait_until(lambda: "every copy" in cluster.neap("db", "purge", "acme", "--wait"))
 
 
 @pytest.mark.parametrize("in_place", [True, False])
