@@ -39,3 +39,8 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | commit | the machine | result |
 | --- | --- | --- |
 | 56bcfb77 | load of 80 to 100 from other work | Failed after 12 minutes, in two end-to-end tests. The journal's index named two pages that were not yet merged. And a test's set-up removed a host's `files` folder, which purges now rightly name (26.91); it now deletes the note, as the manual says |
+| e26de46f | the same | The stages after `make test`, by hand. The known issues and ThreadSanitizer passed. clang-tidy had one finding. AddressSanitizer's stage met [26.140](bugs/26.140-a-readers-reply-lost-in-a-failover.md), and so did not reach its fault run |
+| e26de46f | the same | Parts of the soak. Seeds 26000001 to 26002000 passed. Under each sanitizer, 492 end-to-end tests passed and two failed: a first mending of that set-up, which kept the folder, broke them. It was undone |
+
+The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
+Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.

@@ -120,7 +120,11 @@ class Attempt final : public Transaction, public internal::Linked {
                                    Instant since) override;
   Instant NewWait() override { return sleepers_.NewWait(now_); }
   void WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> target) override;
-  void EndWait(Instant since) override { visit_ = Sleepers::Visit{since}; }
+  void EndWait(Instant since) override { visit_ = {.since = since, .answer = answer_}; }
+  void KeepAnswer(const ReadersAnswer& answer) override { answer_ = answer; }
+  [[nodiscard]] std::optional<ReadersAnswer> EarlierAnswer(Instant since) const override {
+    return sleepers_.EarlierAnswer(since);
+  }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
   Task<> PutGradually(FamilyIndex family, table::Entry entry,
@@ -270,6 +274,7 @@ class Attempt final : public Transaction, public internal::Linked {
   Traces traces_;
   std::optional<KeyUse> sweep_;  // Covers all writes for which it has given way everywhere.
   std::optional<Sleepers::Visit> visit_;
+  std::optional<ReadersAnswer> answer_;
   std::optional<KeyHash> next_push_;
   std::optional<Lines::Place> looking_at_;  // If it is a blocked client's try.
   std::size_t counted_bytes_ = 0;           // Of its writes.

@@ -1,9 +1,14 @@
 #include "engine/lines_copy.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace neap::engine {
 namespace {
+
+// Only those of about the last round trip can have been lost.
+constexpr std::ptrdiff_t kAnswersKept = 1024;
 
 // Returns whether that changed it.
 template <class Key, class Value>
@@ -37,12 +42,17 @@ std::optional<LinesUpdate> LinesCopy::Feed::Take(bool log_sent) {
     copy_.feeds_.push_back(*this);
     for (const auto& [since, client] : copy_.clients_) clients_.insert(since);
     for (const auto& [key, turn] : copy_.ready_) keys_.insert(key);
+    answers_told_ = 0;
   }
+  const auto untold = static_cast<std::ptrdiff_t>(
+      std::min<std::uint64_t>(copy_.answers_added_ - answers_told_, copy_.answers_.size()));
+  update.answers.assign(copy_.answers_.end() - untold, copy_.answers_.end());
+  answers_told_ = copy_.answers_added_;
   const bool clients =
       TakeChanges(clients_, copy_.clients_, update.joined, log_sent ? &update.left : nullptr);
   const bool keys =
       TakeChanges(keys_, copy_.ready_, update.readied, log_sent ? &update.served : nullptr);
-  if (!update.whole && !clients && !keys) return std::nullopt;
+  if (!update.whole && !clients && !keys && untold == 0) return std::nullopt;
   return update;
 }
 
@@ -68,6 +78,19 @@ void LinesCopy::SetReady(KeyHash key, const Lines::Turn* turn) {
   }
 }
 
+void LinesCopy::AddAnswer(const ReadersAnswer& answer) {
+  if (std::ssize(answers_) == 2 * kAnswersKept) {
+    answers_.erase(answers_.begin(), answers_.end() - kAnswersKept);
+  }
+  answers_.push_back(answer);
+  ++answers_added_;
+}
+
+std::optional<ReadersAnswer> LinesCopy::AnswerOf(Instant since) const {
+  const auto found = std::ranges::find(answers_, since, &ReadersAnswer::since);
+  return found == answers_.end() ? std::nullopt : std::optional(*found);
+}
+
 void LinesCopy::Forget() { Apply({.whole = true, .joined = {{Lines::kAbsentees}}}); }
 
 void LinesCopy::Apply(const LinesUpdate& update) {
@@ -76,7 +99,9 @@ void LinesCopy::Apply(const LinesUpdate& update) {
   if (update.whole) {
     clients_.clear();
     ready_.clear();
+    answers_.clear();
   }
+  for (const ReadersAnswer& answer : update.answers) AddAnswer(answer);
   for (const auto& [since, client] : update.joined) SetClient(since, &client);
   for (const Instant since : update.left) SetClient(since, nullptr);
   for (const auto& [key, turn] : update.readied) SetReady(key, &turn);

@@ -31,6 +31,10 @@ struct LinesUpdate {
   std::vector<Instant> left;
   std::vector<Readied> readied;
   std::vector<KeyHash> served;
+
+  static constexpr std::size_t kFieldsInV5 = 5;
+
+  std::vector<ReadersAnswer> answers;
 };
 
 class LinesCopy {
@@ -56,6 +60,7 @@ class LinesCopy {
     std::function<void()> changed_;
     std::set<Instant> clients_;
     std::set<KeyHash> keys_;
+    std::uint64_t answers_told_ = 0;
   };
 
   LinesCopy() { Forget(); }
@@ -63,6 +68,9 @@ class LinesCopy {
   // Null removes it.
   void SetClient(Instant since, const Lines::Client* client);
   void SetReady(KeyHash key, const Lines::Turn* turn);
+  // It goes with the next update, so no backup has a later entry without it. Only the latest stay.
+  void AddAnswer(const ReadersAnswer& answer);
+  [[nodiscard]] std::optional<ReadersAnswer> AnswerOf(Instant since) const;
 
   // On a backup.
   void Forget();
@@ -78,6 +86,8 @@ class LinesCopy {
  private:
   std::map<Instant, Lines::Client> clients_;
   std::map<KeyHash, Lines::Turn> ready_;
+  std::vector<ReadersAnswer> answers_;  // Oldest first.
+  std::uint64_t answers_added_ = 0;
   bool resigned_ = false;
   mutable internal::LinkedList<Feed> feeds_;
 };

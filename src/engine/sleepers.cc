@@ -294,6 +294,7 @@ void Sleepers::TakeVisit(const Visit& visit, bool copied) {
   awake_.erase(visit.since);
   taken_up_.erase(visit.since);
   if (copy_ != nullptr && copied) {
+    if (visit.answer && runtime_.format() >= Format::kV6) copy_->AddAnswer(*visit.answer);
     copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);
   }
   // A forwarded vigil goes on though its client has hung up.

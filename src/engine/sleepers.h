@@ -33,6 +33,7 @@ class Sleepers {
     Instant since;
     std::optional<Lines::Client> waits_on;
     std::optional<Lines::Consumer> consumer;
+    std::optional<ReadersAnswer> answer;
   };
   // All the runs of one request, which has more than one if it is a try that stays: see Demand.
   class Stay {
@@ -103,6 +104,9 @@ class Sleepers {
   // Whether that client has had its places here ever since its last try.
   [[nodiscard]] bool HasKeptPlaces(Instant since) const {
     return lines_.Find(since) != nullptr && !taken_up_.contains(since);
+  }
+  [[nodiscard]] std::optional<ReadersAnswer> EarlierAnswer(Instant since) const {
+    return copy_ != nullptr ? copy_->AnswerOf(since) : std::nullopt;
   }
   // How long such a client waits for those before it, which may have yet to find this primary.
   [[nodiscard]] Duration PrecedenceAmong(Role role) const {

@@ -90,6 +90,14 @@ enum class Role : std::uint8_t {
   kReader,    // Changes nothing.
 };
 
+// What a blocked reader of streams was given. A read logs nothing, so if its reply is lost with the
+// primary, this lets the next one give the same, whatever has been added since.
+struct ReadersAnswer {
+  Instant since;
+  std::uint64_t stream = 0;  // Among the command's keys.
+  std::uint64_t entries = 0;
+};
+
 // What a command may do to the keys at which it gives way to blocked clients.
 struct KeyUse {
   bool writes = true;
@@ -230,6 +238,11 @@ class Transaction {
   virtual void WaitOn(const Vigil& /*vigil*/, Role /*role*/,
                       std::optional<std::string_view> /*target*/) {}
   virtual void EndWait(Instant /*since*/) {}
+  // Before EndWait.
+  virtual void KeepAnswer(const ReadersAnswer& /*answer*/) {}
+  [[nodiscard]] virtual std::optional<ReadersAnswer> EarlierAnswer(Instant /*since*/) const {
+    return std::nullopt;
+  }
 
   // It has been refused because a salvage has yet to mend the collections.
   virtual void AskForMending() {}

@@ -71,6 +71,8 @@ class Reading {
   Task<Result<>> Read(std::size_t index);
   Task<Result<>> Finish();
   [[nodiscard]] bool answered() const { return answered_ > 0; }
+  // Without a group.
+  [[nodiscard]] std::uint64_t entries() const { return entries_; }
 
  private:
   void Begin(std::string_view key);
@@ -81,6 +83,7 @@ class Reading {
   Call& call_;
   Request request_;
   std::size_t answered_ = 0;
+  std::uint64_t entries_ = 0;
   std::vector<std::string> resolved_;  // What each id meant, since a later "$" would miss entries.
 };
 
@@ -135,6 +138,7 @@ Task<Result<>> Reading::Read(std::size_t index) {
   NEAP_CO_LET(const Ranks ranks, co_await RanksAfter(stream, Shelf::Entries(), id, request_.count));
   if (ranks.size() == 0) co_return {};
   Begin(key);
+  entries_ += ranks.size();
   co_return co_await ReplyEntries(call_, stream, ranks);
 }
 
@@ -208,11 +212,22 @@ template <bool InGroup>
 Task<Result<>> Read(Call& call) {
   NEAP_CO_LET(Request request, Parse(call.args.subspan(1), InGroup));
   if (call.resumed && request.count == UINT64_MAX) request.count = kCountAfterWaiting;
+  std::vector<std::size_t> order = ServingOrder(call, request.keys);
+  const auto earlier =
+      !InGroup && call.resumed ? call.transaction.EarlierAnswer(*call.resumed) : std::nullopt;
+  if (earlier) {
+    if (std::erase(order, earlier->stream) > 0) order.insert(order.begin(), earlier->stream);
+    request.count = std::min(request.count, earlier->entries);
+  }
   Reading reading(call, request);
-  for (const std::size_t index : ServingOrder(call, request.keys)) {
+  for (const std::size_t index : order) {
     NEAP_CO_TRY(co_await reading.Read(index));
+    if (call.out_of_room) break;
     // As in Redis, one that has waited is served from one stream.
-    if (call.out_of_room || (call.resumed && reading.answered())) break;
+    if (!call.resumed || !reading.answered()) continue;
+    if (!InGroup && !earlier)
+      call.transaction.KeepAnswer({*call.resumed, index, reading.entries()});
+    break;
   }
   co_return co_await reading.Finish();
 }
