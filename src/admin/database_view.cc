@@ -71,10 +71,9 @@ std::size_t DatabaseView::LiveCopies() const {
 }
 
 std::uint64_t DatabaseView::Bytes() const {
-  if (primary() != nullptr) return primary()->bytes - primary()->foreign_bytes;
+  if (primary() != nullptr) return primary()->bytes;
   std::uint64_t most = 0;
-  for (const auto& [host, replica] : replicas)
-    most = std::max(most, replica.bytes - replica.foreign_bytes);
+  for (const auto& [host, replica] : replicas) most = std::max(most, replica.bytes);
   return most;
 }
 

@@ -38,11 +38,9 @@ class Strays {
   [[nodiscard]] std::span<const DatabaseView> Named(const std::string& name) const;
 
  private:
-  [[nodiscard]] bool ParentAwaits(const catalog::Database& child) const;
-
   const Survey& survey_;
   std::vector<NodeName> unheard_;
-  std::set<DbId> succeeded_;  // And first partitions that were dropped, and took the others along.
+  std::set<DbId> succeeded_;
 };
 
 }  // namespace neap::admin

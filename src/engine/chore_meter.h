@@ -7,12 +7,11 @@
 #include <cstddef>
 
 #include "base/meter.h"
-#include "base/sync.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
 
-// Any number of tasks may share it, and together they have one allowance in each turn.
+// Any number of tasks may share it.
 class ChoreMeter final : public Meter {
  public:
   explicit ChoreMeter(io::Runtime& runtime) : runtime_(runtime) {}
@@ -21,10 +20,8 @@ class ChoreMeter final : public Meter {
   [[nodiscard]] bool MustRest() override { return unrested_ >= kTurnCost; }
   [[nodiscard]] bool ShouldRest() override { return MustRest(); }
   Task<> Rest() override {
-    const Semaphore::Permit first = co_await line_.Acquire();
-    if (!MustRest()) co_return;
-    co_await io::Yield(runtime_);
     unrested_ = 0;
+    return io::Yield(runtime_);
   }
 
  private:
@@ -33,7 +30,6 @@ class ChoreMeter final : public Meter {
 
   io::Runtime& runtime_;
   std::size_t unrested_ = 0;
-  Semaphore line_{1};
 };
 
 }  // namespace neap::engine

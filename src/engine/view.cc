@@ -8,32 +8,26 @@
 namespace neap::engine {
 
 View::View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
-           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
-           const SlotSet* visible)
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
     : View(family, std::move(range), place.slice ? tree.Layers(*place.slice) : Runs{},
-           place.slice ? place.slice->state.purged_through : Instant{}, place.bounds.end, memtables,
-           limits, visible) {}
+           place.bounds.end, memtables, limits) {}
 
-View::View(FamilyIndex family, KeyRange range, Runs runs, Instant purged_through,
-           const std::optional<std::string>& end,
-           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
-           const SlotSet* visible)
+View::View(FamilyIndex family, KeyRange range, Runs runs, const std::optional<std::string>& end,
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
     : family_(family),
       start_(range.start),
       rest_(std::move(range)),
       visits_left_(limits.visits),
-      wanted_values_(limits.values),
-      runs_(std::move(runs)),
-      purged_through_(purged_through),
-      visible_(visible) {
+      runs_(std::move(runs)) {
   StopAt(end);
   for (const std::shared_ptr<Memtable>& memtable : memtables) {
     FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
     if (keys == nullptr) continue;
-    Excerpt excerpt = keys->Cut(rest_, limits, memtable);
+    Excerpt excerpt = keys->Cut(rest_, limits);
     StopAt(excerpt.stop);
     if (excerpt.empty()) continue;
     table::RangeSet deleted = excerpt.DeletedRanges();
+    excerpt.owner = memtable;
     unflushed_.push_back({std::move(excerpt), std::move(deleted)});
   }
 }
@@ -82,21 +76,18 @@ Task<Result<bool>> View::Advance(Contents contents, Meter& meter, Visitor visit)
       layer.cursor->SkipTo(rest_.start);
     }
   }
-  AddLayers(layers, runs_, rest_.start, contents, meter, {rest_.end, wanted_values_});
+  AddLayers(layers, runs_, rest_.start, contents, meter);
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;
     const table::Entry& entry = cursor.entry();
     rest_.start.assign(entry.key).push_back('\0');
     --visits_left_;
-    const bool shown =
-        !entry.tombstone && (visible_ == nullptr || visible_->Contains(SlotOf(entry.key)));
-    if ((shown && !visit(entry)) || visits_left_ == 0) co_return false;
+    if ((!entry.tombstone && !visit(entry)) || visits_left_ == 0) co_return false;
   }
 }
 
-const table::Counts* View::WholeRun(const Context& context) const {
-  if (visible_ != nullptr && context.MayHoldForeignKeys(purged_through_)) return nullptr;
+const table::Counts* View::WholeRun() const {
   if (!unflushed_.empty() || runs_.size() != 1 || !runs_.front()->is_open()) return nullptr;
   const table::Summary& summary = runs_.front()->summary();
   const bool whole = rest_.Contains(summary.first_key) && rest_.Contains(summary.last_key);

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "host/reports/slices.h"
+#include "host/slices.h"
 #include "insight/health.h"
 
 namespace neap::insight {

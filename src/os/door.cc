@@ -6,8 +6,6 @@
 
 #include <chrono>
 
-#include "os/polling.h"
-
 namespace neap::os {
 namespace {
 
@@ -21,7 +19,7 @@ void Door::BeginToShut() {
   }
 }
 
-void Door::FinishShutting(Polling* polling) { WaitWhile(kAwaited, polling); }
+void Door::FinishShutting() { WaitWhile(kAwaited); }
 
 void Door::Open() {
   if (Change(kShut, kOpen)) return;
@@ -34,10 +32,10 @@ void Door::Seal() {
   Wake();
 }
 
-bool Door::Enter(Polling* polling) {
+bool Door::Enter() {
   while (!Change(kOpen, kVisited)) {
     if (Change(kShut, kKnocked)) {
-      WaitWhile(kKnocked, polling);
+      WaitWhile(kKnocked);
       return state_ != kSealed;
     }
     if (state_ == kSealed) return false;
@@ -51,14 +49,12 @@ void Door::Leave() {
   Wake();
 }
 
-void Door::WaitWhile(State state, Polling* polling) {
+void Door::WaitWhile(State state) {
   if (state_ != state) return;
   const auto sleep_at = std::chrono::steady_clock::now() + kSpinTime;
   while (std::chrono::steady_clock::now() < sleep_at) {
     if (state_ != state) return;
   }
-  if (polling != nullptr) polling->ForRunningThread([&] { return state_ != state; });
-  if (state_ != state) return;
   ++sleepers_;
   while (state_ == state) syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, state, nullptr);
   --sleepers_;

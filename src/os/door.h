@@ -9,20 +9,18 @@
 
 namespace neap::os {
 
-class Polling;
-
-// It begins shut. Each side must wait for the other to wake, so they had better poll if they may.
+// It begins shut.
 class alignas(64) Door {
  public:
   // For the loop. Shutting has two steps, so that the visitors of many doors leave together.
   void BeginToShut();
-  void FinishShutting(Polling* polling = nullptr);
+  void FinishShutting();
   void Open();
   // While it is shut. Nobody gets in again.
   void Seal();
 
   // For the visitor. Enter waits for the door to open, and returns false if it has been sealed.
-  [[nodiscard]] bool Enter(Polling* polling = nullptr);
+  [[nodiscard]] bool Enter();
   void Leave();
   [[nodiscard]] bool awaited() const { return state_.load(std::memory_order_relaxed) == kAwaited; }
 
@@ -37,7 +35,7 @@ class alignas(64) Door {
   };
 
   bool Change(State from, State to) { return state_.compare_exchange_strong(from, to); }
-  void WaitWhile(State state, Polling* polling);
+  void WaitWhile(State state);
   void Wake();
 
   std::atomic<State> state_ = kShut;

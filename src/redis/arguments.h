@@ -35,10 +35,8 @@ struct ScanOptions {
   std::string_view pattern = "*";
   std::size_t count = 10;
   std::optional<std::string_view> type;
-  bool with_values = true;
 };
 
-[[nodiscard]] Result<ScanOptions> ParseScanOptions(Args words, bool takes_type,
-                                                   bool takes_novalues = false);
+[[nodiscard]] Result<ScanOptions> ParseScanOptions(Args words, bool takes_type);
 
 }  // namespace neap::redis

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -14,13 +13,12 @@
 #include <variant>
 #include <vector>
 
+#include "base/histogram.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
-#include "redis/command_counts.h"
 #include "redis/limits.h"
 #include "redis/writer.h"
-#include "tenancy/traffic.h"
 
 namespace neap::redis {
 
@@ -103,16 +101,12 @@ struct Report {
     LoanId id = 0;
     std::uint64_t commands = 0;
   };
-  struct Use {
-    tenancy::Traffic traffic;  // Without the work.
-    CommandCounts called;
-  };
 
   Duration elapsed{};
   Duration worked{};
   std::vector<Answered> answered;
   std::uint64_t batches = 0;
-  boost::unordered_flat_map<DbId, Use> uses;
+  Histogram read_times;
 };
 
 using FromDesk = std::variant<Input, AskForRecall, Return, AskToConfirm, Report>;

@@ -8,7 +8,9 @@ namespace neap::redis {
 namespace {
 
 // The best-known commands of the parts of Redis that Neap leaves out.
-constexpr std::string_view kNotOffered = " function fcall fcall_ro module ";
+constexpr std::string_view kNotOffered =
+    " pfadd pfcount pfmerge geoadd geodist geohash geopos geosearch geosearchstore georadius "
+    "function fcall fcall_ro module cluster ssubscribe spublish ";
 
 bool IsNotOffered(std::string_view name) {
   const std::string word = absl::AsciiStrToLower(std::string(Excerpt(name)));
@@ -19,10 +21,9 @@ bool IsNotOffered(std::string_view name) {
 }  // namespace
 
 const CommandTable<SessionCommand>& SessionCommands() {
-  static const CommandTable<SessionCommand> table{
-      HandshakeCommands(), InfoCommands(),         CommandListCommands(),
-      SlowLogCommands(),   TransactionCommands(),  ScanCommands(),
-      SentinelCommands(),  SubscriptionCommands(), ClusterCommands()};
+  static const CommandTable<SessionCommand> table{HandshakeCommands(),   InfoCommands(),
+                                                  TransactionCommands(), ScanCommands(),
+                                                  SentinelCommands(),    SubscriptionCommands()};
   return table;
 }
 
@@ -34,8 +35,10 @@ const Signature* FindSignature(std::string_view name) {
 
 std::string UnknownCommand(Args args) {
   if (IsNotOffered(args[0])) {
-    return fmt::format("ERR unknown command '{}': Neap has no functions or modules",
-                       Excerpt(args[0]));
+    return fmt::format(
+        "ERR unknown command '{}': Neap has no HyperLogLog, geo commands, functions, modules or "
+        "cluster mode",
+        Excerpt(args[0]));
   }
   constexpr std::size_t kQuotedBytes = 128;
   std::string quoted;

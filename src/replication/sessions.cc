@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <ranges>
-#include "replication/fitness.h"
 
 namespace neap::replication {
 namespace {
 
 Condition Told(const Condition* own) {
   Condition told = *own;
-  told.leaving = !Judge(*own).may_follow;
+  told.leaving |= told.failing || told.slow;
   return told;
 }
 

@@ -41,16 +41,11 @@ class Snapshot final : public Sink {
     return snapshot;
   }
 
-  [[nodiscard]] std::string Written(Writer::Version version) const {
-    Writer writer(version);
+  [[nodiscard]] std::string Written(Writer::Fields fields) const {
+    Writer writer(fields);
     std::string bytes;
     for (const auto& [key, items, entries, summary, groups] : values) {
-      const auto expires = [](const auto& item) { return item.field_expires_ms.has_value(); };
-      if (std::ranges::any_of(items, expires)) {
-        NEAP_CHECK(writer.BeginExpiringHash(key, items.size()));
-      } else {
-        writer.BeginKey(key, items.size() + entries.size());
-      }
+      writer.BeginKey(key, items.size() + entries.size());
       for (const auto& item : items)
         writer.Add({item.bytes, item.field_value, item.score, item.field_expires_ms});
       for (const auto& [id, words] : entries) NEAP_CHECK(writer.AddEntry(id, words));

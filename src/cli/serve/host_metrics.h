@@ -3,14 +3,12 @@
 
 #include <string>
 
-#include "host/reports/figures.h"
-#include "host/reports/usage_recorder.h"
+#include "host/figures.h"
 
 namespace neap::cli {
 
 [[nodiscard]] std::string HostMetrics(const host::HostReport& report, const host::Census& census,
                                       const redis::DeskCounters& desks,
-                                      const host::UsageRecorder::Busiest& busiest,
                                       const catalog::ClusterSettings& settings,
                                       bool catalog_reachable);
 

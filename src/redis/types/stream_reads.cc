@@ -1,5 +1,4 @@
 // XREAD and XREADGROUP.
-#include "base/checksum.h"
 #include "redis/blocking.h"
 #include "redis/types/streams.h"
 

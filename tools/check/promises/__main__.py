@@ -22,8 +22,7 @@ import tempfile
 
 from . import judge, tamper, trial
 
-TOOLS = ("gcc", "etcd", "nft", "ip", "ss", "nsenter", "unshare", "setpriv", "openssl",
-         "redis-server")
+TOOLS = ("gcc", "etcd", "nft", "ip", "ss", "nsenter", "unshare", "setpriv", "openssl")
 
 
 def parse() -> argparse.Namespace:

@@ -1,1 +1,0 @@
-neap_part(transfer USES neap_collections neap_rdb)
