@@ -6,9 +6,12 @@ Version 0.5 only fixes bugs, so it starts from 41716b6 again.
 | commit | holds |
 | --- | --- |
 | 15675624 | all of that work, as one commit, since its own were not recovered. Its journal is the source of this page |
-| 39864d98 | puts the tree back to 41716b6. Revert it to bring the work back |
+| 39864d98 | puts the tree back to 41716b6. |
+| 304aff96 | that work merged with 0.5 and the rules of 0.6, as format 6, with its manual, and with fixes for most of its bugs in rewinds, restores and imports |
+| 960bec01 | takes it out again. **Revert this one to bring the work back** |
 
-That work adds to format 4, which has since been released without it. It will need a format of its own, and message types that 0.5 has not taken.
+`git show 304aff96:journal/merging-the-growth-work.md` says what was done, which tests fail, and what is left. Its last merges have not been built together.
+It may not ship yet: 17.60 and parts of 25.13, 25.15, 25.18, 25.23, 25.25 and 25.26 are open, and one audit of it saw counts of keys disagree, which has not been traced.
 
 ## Its bugs that 0.4 has too
 
