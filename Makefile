@@ -18,7 +18,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 PYTHON := /usr/bin/python3
 NEED := packaging/install-packages
 NODE := $(CURDIR)/build/node
-SEAWEEDFS := $(CURDIR)/build/seaweedfs
+SERVERS := $(CURDIR)/build/servers
 CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 JS_FILES = $(shell find src tests -name '*.js')
 SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
@@ -54,17 +54,17 @@ test: test-parts
 test-programs: configure
 	@$(NEED) test package
 	@packaging/install-node $(NODE)
-	@packaging/install-seaweedfs $(SEAWEEDFS)
+	@packaging/install-servers $(SERVERS)
 	@packaging/build-release build/release
 	cmake --build $(BUILD) -j $(JOBS) $(if $(filter tsan,$(PRESET)),$(THREADED_TARGETS))
 
 test-parts: test-programs
-	PATH="$(SEAWEEDFS)/bin:$$PATH" \
+	PATH="$$PATH:$(SERVERS)/bin" \
 	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress --no-tests=error \
 	  $(if $(filter tsan,$(PRESET)),$(THREADED))
 
 test-processes: test-programs
-	PATH="$(NODE)/bin:$$PATH" NEAP=$(CURDIR)/$(BUILD)/neap \
+	PATH="$(NODE)/bin:$$PATH:$(SERVERS)/bin" NEAP=$(CURDIR)/$(BUILD)/neap \
 	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e -m '$(MARKS)'
 
 soak: test-programs
@@ -91,7 +91,8 @@ promises: neap
 bench: configure
 	@$(NEED) test
 	cmake --build $(BUILD) -j $(JOBS) --target neap neap-load later detour
-	$(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
+	$(if $(filter archive,$(or $(BENCH),archive)),@packaging/install-servers $(SERVERS))
+	PATH="$$PATH:$(SERVERS)/bin" $(PYTHON) -m tools.bench --build $(BUILD) --tools $(BUILD) $(BENCH)
 
 lint: style tidy
 
@@ -101,6 +102,7 @@ style: $(ESLINT)/node_modules
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
 	$(PYTHON) tools/check/torture/plant.py --check
+	$(PYTHON) tools/check/layouts.py 1509e6ae
 	PATH="$(NODE)/bin:$$PATH" $(ESLINT)/node_modules/.bin/eslint --config $(ESLINT)/eslint.config.js $(JS_FILES)
 	shellcheck $(SHELL_FILES)
 

@@ -32,8 +32,14 @@ The [manual](../README.md#manual) has the current ones.
 | [Cheap rewrites](rewrite-speed.md) | Workers send back only what is new | Three times RocksDB's bytes for each CPU-second, with small values |
 | [Loose blocks](loose-blocks.md) | The worker sees keys, and the replicas copy the values themselves | A tenth of the bytes on the network, and a worker 2 to 5 times as fast |
 | [The cache](block-cache.md) | Pages hang from whatever names them, with no table | A cached lookup in half the time, among a million keys |
+| [Cold reads](cold-reads.md) | Each thread finishes its own misses through io_uring, and a batch's keys leave the disk together | A cold `MGET` of 100 keys takes 2.2 ms, from 20.8 |
+| [Steady overwrites](steady-ingest.md) | Cut a flooded database into 20 slices, and pace its writers by the measured speed of reclaiming | Once it is cut, files of 1.7 times the live data, from 2.8. The first cut still costs as much as before |
+| [Retention](retention.md) | Merge only runs that expire together, and only past 16 | A day's retention needs 15.6 times the periodic rewrites, from 20 |
+| [Small blocks](small-blocks.md) | Blocks of 4 KiB, terse index pages, and a map of them that stays in memory | One small read for a lookup, with under 8 GB of index for each TB |
 | [Write latency](write-latency.md) | Background writes take turns at the disk | Write p99 beside a catch-up fell from 6.9 times its usual value |
 | [Errands](errands.md) | Background work reserves its space, and shares one pace that deadlines raise | Beside a full-size purge, write p99 fell from 6.4 times its usual value to 1.15 |
+| [Pace by feedback](pace-by-feedback.md) | Set background work's speed by what tenants wait for | A pace that suits the disk, and no scrub of files that are rewritten anyway |
+| [Repair](repair.md) | Let a missing copy go first, from both survivors, to many hosts | 106 to 193 MB/s beside tenants, from 27 |
 
 ## Replication and the fleet
 
@@ -42,10 +48,18 @@ The [manual](../README.md#manual) has the current ones.
 | [Replication](replication.md) | Commit on every in-sync replica, with etcd as the only consensus | Two of three replicas are enough after a power loss |
 | [Restarting a host](restart.md) | Which waits a restarted primary can skip | It no longer waits out a lease that nobody holds |
 | [Short leases](short-leases.md) | Leases of 200 ms, and a reset starts the election but ends no lease | A killed host pauses writes for 0.45 s, from 1.16 |
+| [Rounds](rounds.md) | A database's small batches of one turn are run as one transaction | Left out of 0.6, since they bypass the rules for closed clients and quotas |
+| [Forwarding](forwarding.md) | A round is forwarded as one batch | It needed no new message, and went with rounds |
+| [Faults at the peak](peak-faults.md) | Replay off the loop, let a zone step aside, and end calls that etcd's lost leader took with it | A failover with many unflushed keys is about three times as quick |
 | [Confirming reads](confirmed-reads.md) | Each reply waits for a heartbeat that was sent after its request came | A paused machine serves no old value, whatever its clocks did |
 | [Several disks](folders.md) | A log for each folder, and a missing one is away until it is given up | A disk that fails takes only its own replicas |
 | [Failing hosts](failing-hosts.md) | A host judges its own disk and speed, and steps aside | Write p99 returns to its usual value beside a host that runs a tenth of the time |
+| [Overload](overload.md) | Refuse what has waited, but only to clients that don't wait | At three times capacity, two thirds of it or more is answered in time |
+| [Placement by load](by-load.md) | A hot host calls the controller, which hands over before it copies | Hot tenants are apart in about 15 s, and a round of balancing takes 0.5 s |
 | [Placement](placement.md) | One cost for both count and bytes, and few peers for each host | Even hosts on a fleet of very uneven tenants |
+| [Partitions](partitions.md) | A partition is an ordinary database with hash slots, and the first stands for the whole | Up to 1,024 in one database, with no change to replication |
+| [Splitting](splitting.md) | The parent gives up the slots first, and the child is then a clone made of hard links | Nothing is copied or rewritten, and the slots that leave wait 0.1 to 0.3 s on a busy machine |
+| [Routing to partitions](routing.md) | A step is sent again only when its partition refuses it, and a command for all covers each slot once | No request fails in a split. 8 primaries did 5.4 times the work of one, on a busy machine |
 | [The etcd client](etcd-client.md) | Batch swaps into shared transactions | 2,000 swaps in 0.19 s, from 0.67 |
 | [Old folders of etcd](etcd-old-folders.md) | A member has the others commit an entry before it starts, or else only the longest logs start | An old folder undoes no failover, for a second more at a restart of all |
 | [Two replicas at least](two-replicas-at-least.md) | Remove the mode with one replica, instead of guarding it again | Four ways to lose writes are gone, with 430 lines |
@@ -61,6 +75,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The protocol](redis-protocol.md) | A pipeline is one transaction | One log entry and one forward for all of its commands |
 | [One moment](one-moment.md) | Run a dated write again only if somebody has used its keys | No lock is over before it is seen, and other slow writes hold up no reader |
 | [Collections](collections.md) | Find orphaned members before a rewrite; one counted tree for lists, sorted sets and streams | Redis's types, scripts and messages, all purged in one interval |
+| [Patches](logged-edits.md) | Log splices against a value in the memtable, and apply them in place | A `ZADD` logs a fifth as much; an `APPEND` to 100 KB is 30 times cheaper |
 | [Late writes](late-writes.md) | Look for a late write's client once, and then let the write hold its keys | After a stall 3,900 writes a second come back, where 100 did; six open bugs end |
 | [Busy queues](busy-queues.md) | The next workers wait at the primary | With hosts 3 ms apart, six to sixteen times the jobs, in Redis's order |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
@@ -68,6 +83,7 @@ The [manual](../README.md#manual) has the current ones.
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
 | [Three benchmarks](wide-mixed-cold.md) | Derive each key's contents from two counts, so that every answer is known | Baselines for every family of commands, a realistic mix and cold data |
+| [The tail of a mixed fleet](mixed-tail.md) | Let slices grow with the neighbours' work, and poll rather than sleep when busy | 2.5 to 3 times the rate of a reading mix with p99 under 10 ms, and under twice that of a writing one |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
 
 ## Operating
@@ -87,7 +103,16 @@ The [manual](../README.md#manual) has the current ones.
 | [One machine or several](one-machine-or-several.md) | The kind of cluster follows from its addresses. In one of several machines, each reply that rests on the time needs a second one's clock | No key ends early by one wrong clock |
 | [Proved or unknown](proved-or-unknown.md) | `purged_through` rests only on folders that have just been read, and `last_proved` keeps the history | Three open bugs end, and the guards of five earlier fixes go |
 | [The object store](object-store.md) | Whole objects of bounded size, one try for each call, and nothing absent on a guess | No upload can leave bytes that a listing doesn't show |
+| [The archive](archive.md) | Snapshots whose names say when they are due, by a rule that any host may apply at any time | No fencing is needed, and erasure is read from a listing |
+| [Any moment, and a lost site](archive-log.md) | Ship the log from memory, replay it through an engine that only flushes, and rewind by renaming a copy | A failover leaves no gap, and replication is unchanged |
+| [Restore speed](restore-speed.md) | Join chunks on idle hosts, wait for a slow store, and still check every object first | 30% less time; three copies on one disk allow 0.22 of a download |
 | [RDB files](rdb-files.md) | One reader for every encoding, and a writer of the plainest | Samples from six real servers read as those servers describe them |
+| [Hash fields that expire](expiring-fields.md) | Each is an entry with the engine's own expiry, counted by entries that expire with it | Purged on time with no new background work, and `HLEN` is exact |
+| [A try at the last changes](trying-the-last-changes.md) | A second reader aims at where two features meet | A loss (17.100) and a guess (17.101), both fixed |
+| [Who is busy, and what each has used](usage.md) | Each host keeps a running total for the day, on three hosts, and copies are never added | Exact counts through a kill, a restart and the loss of every copy in turn, with no write to etcd |
+| [What stock tools ask, and which slot is hot](info.md) | Count commands on the client's host, and slots only while `why` asks | The exporter reads keys and commands, for about 0.2% of a host's time |
+| [Live imports](live-import.md) | The command relays what follows the snapshot, and then the primary follows the source. The offset commits with the writes | Each command applies once through failovers, and a key that was renewed in time survives any lag |
+| [Imports and exports](import-and-export.md) | Sort a file into runs on the operator's machine, and go in as a restore does | 5 million keys serve from three replicas in 3.0 s; Valkey loads them in 4.7 s |
 
 ## Bugs
 
@@ -107,7 +132,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 8.x to 11.x | found while those were being fixed |
 | 12.x | wrong answers that were found in 0.3 |
 | 13.x, 14.x | faults under load, and ordinary use that was slow or stuck |
-| 15.x to 17.x | found in [work that has not been released](refused-work.md) |
+| 15.x to 17.x | found while partitions, the archive, imports and the faster paths were written, [for 0.4 at first](refused-work.md) |
 | 20.x | found in 0.4 |
 | 21.x to 24.x | found while those were being fixed |
 | 25.x | found in 0.5, and in the work that it had left out |
@@ -120,10 +145,20 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The simulation](simulation.md) | Simulate beneath the logic that ships | Whole clusters' lives by the hundred thousand, each replayable |
 | [Long sweeps](long-sweeps.md) | Trace every failing seed to its cause | Six faults in reports and repair that 100 seeds never met |
 | [The checker](linearizability-checker.md) | One search for every kind of key | 180,000 operations checked in a second |
+| [Limits of the promises](limits-of-the-promises.md) | Why four promises stop short of the saved list | A reason for each, and one loss mended |
 | [The audit](audit.md) | An independent check of each promise on real processes | `make faults` |
 | [Folders, receipts and the migration](checks-of-format-4-folders.md) | A second reader aims at where features meet | Four faults in the log that is set aside |
 | [Checks of format 4: tenants](checks-of-format-4-tenants.md) | Read each fix for ways to break it, and try those | Four bugs that faults did not find |
+| [Checks of the archive](checks-of-the-archive.md) | A notice in the store for each upload that may still arrive | Three false claims mended, and two checks made strict again |
 | [Clocks and confirmed reads](checks-of-format-4-time.md) | Step and stop the clocks of real processes | Four faults mended, one that stays, and three tests made strict again |
+| [Imports, exports and patches](checks-of-imports-and-edits.md) | Compare with real servers through kills, copies and an upgrade | Three faults in what purges say of files; the data held |
+| [The hot paths](checks-of-the-hot-paths.md) | Read rounds, cold reads and the replay, and compare them with Redis under faults | Two bugs in rounds; the data held |
+| [Checks of partitions](checks-of-partitions.md) | Aim at what knew a database from before its split | Eight faults, in drops, copies and the ways out; routing held |
+| [Rewinds and live imports](checks-of-rewinds-and-live-imports.md) | Stop a rewind at each step, and run another command there | Twelve faults mended where features meet, and one that stays |
+| [The drill at growing sizes](drill-at-size.md) | Time it on 75, 300 and 1,200 hosts of one machine | Creating slows as hosts are added, so only the smallest ended |
+| [The drill of version 0.1](drill-of-0.1.md) | 24,000 tenants on 250 machines, through a power loss | Nothing was lost, and the pool peaked at 1.83 times its average |
+| [Four questions for many machines](many-machines.md) | Rates, repair, the promises and costs, on separate machines | 8 primaries write 6.9 times as much as one |
+| [A newcomer's walk-through](walk-through.md) | Follow the manual as written, from a fresh clone and from the package | Four stumbles and four untrue statements mended |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |
 | [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md), [the last checks](last-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
@@ -137,3 +172,8 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [What the journal had admitted](admitted-bugs.md) | Read each argument again, as one who doubts it | Three fixes |
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
+| [Merging the growth work](merging-the-growth-work.md) | One merge, in which 0.5's mechanism wins and all that is new is format 6 | What is done, what was dropped, and what is left |
+| [Timing the growth work](timing-0.4.md) | Time it beside 0.3 and the baseline | The manual's figures, and three things that got worse |
+| [Figures of earlier builds](earlier-figures.md) | Keep only this version's runs in the manual | The other cases' last figures, with their methods |
+| [Figures that left the manual](further-figures.md) | Give each figure once, for the present version | Shorter pages, with the older tables kept here |
+| [Earlier releases, in full](earlier-releases.md) | Keep the changelog to what users must do or will notice | Every change of 0.2 and 0.3 can still be found |

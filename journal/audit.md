@@ -180,7 +180,7 @@ purged in time. At worst, every database served 1.2 s after the last fault, and 
 ### Promises
 
 Added: tenants' isolation and limits, a lost catalog, the replacement of a host, retries that form no herd, and the two open bugs.
-[The drill](../docs/drill.md) showed three to be overstated: serving within 20 s needs spare CPU, and a catch-up's peak of 2 times
+[The drill](drill-of-0.1.md) showed three to be overstated: serving within 20 s needs spare CPU, and a catch-up's peak of 2 times
 and lateness of 0.6 N need a fleet that returns quickly.
 
 ### Changed tests
@@ -272,7 +272,7 @@ All 13 planted bugs were caught within 1,000 seeds. At 0e7bb38 the `message` fuz
 | peak, waste and lateness | in the scheduler's simulator, `targets --seeds 2 --first-seed 9301` met every target. With 6,000 databases, the peak on switching on was 2.09 against 2, as the promise allows in a first interval |
 | tenants' limits, credentials, a lost catalog, and the other new rows | not under the fault run. Their tests pass |
 
-Not checked: anything at the scale of [the drill](../docs/drill.md). The path by which a primary drops its own edit ran in none
+Not checked: anything at the scale of [the drill](drill-of-0.1.md). The path by which a primary drops its own edit ran in none
 of the first 6,000 simulations, so only its tests cover it.
 
 ### The seed that failed
@@ -811,7 +811,7 @@ On a989d78, `docs/promises.md` called four open bugs limits. Each is a known iss
 
 A log that was set aside was also deleted after N/4, though it could be a lone replica's only copy. It is now [kept](bugs/12.40-a-log-that-is-set-aside.md).
 
-What stays below the list is deliberate:
+What stays below the list is deliberate. [The last four have their reasons](limits-of-the-promises.md):
 
 - W25: an upgrade from 0.1 or 0.2 needs a stop.
 - S6: a database with one replica needs etcd.
@@ -825,3 +825,118 @@ What stays below the list is deliberate:
 The audit and the fault run lost no check, and several excuses. Their backups now pass `--yes`, so they never meet the refusal of a repeat.
 One removed test covered a rule that is still there: a worker that has timed no job is taken to run at its cap. It is back.
 Most tests run at the newest format, so format 3 is now covered mainly by the simulation and the runs from 0.3.
+
+## The fourteenth audit: the archive and the hot paths
+
+Someone who wrote none of these features ran it, at a load average of 60 to 150 on 32 cores. A short run has the storm and the calm, and no aimed drills or safeguards.
+
+| seed | program | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14000 | a30ff51 | before the new clients | 343,273 | 116 | 77 | 13 | none |
+| 14001 | a30ff51 | likewise, from 0.3 | 323,334 | 105 | 76 | 14 | none |
+| 14002 | a30ff51 | short. It was cut shorter: the new client misread `usage --json` | 105,162 | 16 | | | C3: [15.100](bugs/15.100-a-repeated-restore.md) |
+| 14003 | a30ff51 | | 289,294 | 109 | 82 | 16 | none |
+| 14004 | 1ea8ccd | short, from 0.3 | 118,795 | 65 | 62 | 35 | C7: a database got no snapshot |
+| 14004 | 1ea8ccd | the same, to record what `archive show` said | 117,616 | 72 | 62 | 35 | C7 again |
+| 14004 | 3142f9e, with 15.100 mended | short, from 0.3 | 124,883 | 73 | 63 | 35 | none |
+| 14005 | likewise | short, with 30 s of drills | 116,282 | 39 | 64 | 34 | none |
+
+In 14002 the repeated restore had also lost its `--at`, which was the audit's mistake. It now repeats the same command, which failed in the same way by hand.
+In 14004, `db set` of any other setting had taken the database out of the archive, as `--no-archive` does. Commit bb0b979 mends that. Seed 14003 missed it, since nothing checks
+that a database stays archived after its first snapshot.
+
+The list has eight more promises, and the 79 saved ones are unchanged. A trial checks six of the eight: W32, W33, C7, C8, P14 and T8. The four new verdicts each notice a forgery.
+B6 and B11 are still checked only in the simulator and by unit tests.
+
+Two full runs then met request rounds, the new cold reads and the new replay, at 82c26c1. Neither broke a promise. Seed 14100 had 340,745 requests and 108 faults, with 83 held and 15 not checked.
+Seed 14101, from 0.3, had 355,128 and 119, with 85 held and 13 not checked.
+
+## The fifteenth audit: partitions, rewinds and live imports
+
+Someone who wrote none of the system ran it, at a load average of 65 to 95 on 32 cores. A short run has only the storm and the calm.
+
+| seed | program | run | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14300 | be28c8a8 | before the new checks; cut short | 365,034 | 91 | 81 | 19 | none |
+| 14301 | be28c8a8 | short; cut short | 73,613 | 37 | | | C11 |
+| 14302 | be28c8a8 | short; cut short | 137,385 | 36 | 64 | 39 | C11, and B11 by the audit's mistake |
+| 14303 | 2899c032 | | 273,138 | 79 | 87 | 17 | C11 |
+| 14304 | 2899c032 | short, from 0.3 | 93,551 | 61 | 69 | 35 | C11 |
+| 14305 | 55c69e92 | from 0.3 | 255,759 | 97 | 83 | 16 | B4, B5, B9, P1, P2, P8: [16.161](bugs/16.161-late-rewrites-in-the-audit.md) |
+| 14306 | 54a65a34 | `--crowded` | 374,780 | 98 | 91 | 14 | none |
+| 14305 | 77973ae5 | short, to look for 16.161 | 107,796 | 37 | 68 | 37 | none |
+| 14305 | 77973ae5 | from 0.3, likewise. Nothing had been mended, so this does not clear it | 328,423 | 118 | 89 | 16 | none |
+| 14307 | 77973ae5 | | 371,678 | 98 | 91 | 14 | none |
+
+- The first three stopped before their last power loss, since the audit took the archive's new folder of marks for a file.
+- C11 was bug 16.160. With `--every 1s`, a restore of partitions went to a mark up to 2.1 s early, once with no fault. Marks now come twice as often, and a time that has none is refused.
+- In 14302, every database was due within seconds, so its retries were at most 90 ms apart and looked like a herd. The check now lengthens the interval first.
+
+### What the audit gained
+
+The list has five more promises, C10 to C13 and W42, and a trial checks them all. It also checks B11, for the jobs of purges. Each of those verdicts notices a forged record.
+C7 accepted any moment before `--at`, and any gap. Now the moment must be within 0.2 s, and a gap needs a fault near it. The splitting tenant must end with the partitions that were asked for.
+
+A trial still can't check B6. `neap simulate examples/harbor.json --seed 14300` peaks at 1.01 times the average once it has converged.
+Nor does it check cluster clients, refusals in an overload, a store that fails, or the settings after a rewind or a lost site.
+
+The 79 saved promises are unchanged. Beyond [the limits that were known](#promises-that-had-fallen-below-the-list), `docs/promises.md` is narrower only for new features:
+in a live import an expiry counts from the source's delete (P1), and with partitions a pipeline keeps its order only within a slot, and `KEYS` and `RANGE` are not one moment (W4, W12).
+
+### Changes to existing tests
+
+| test | verdict |
+| --- | --- |
+| `test_a_lost_catalog_is_rebuilt_under_writes` pinned every primary | Weaker: it no longer had an unpinned database. It now evens out the primaries, and pins none. |
+| `decrypted` in `test_archive.py` skipped an object that was renamed meanwhile | Weaker. It now reads the folder again. |
+| `SlowStore.HoldsUpNoPurgeWhileItTakesAReservation` looks for files after 12 s, not 2 | As strict: an upload now takes two requests, and so would arrive later. |
+| `SlowWorkers.ThatWereFastBefore…` starts from up to 6 slices, not 1 | Stricter: no rewrite may be late. The rule that cuts ahead gives 24 MiB five or six slices. |
+| `ShortRetention.TheAdviceComesDown…` starts from 1.25 times the load, not 4 | Weaker alone, but `EvenFromFourTimesTheLoad` keeps every old assertion, on a quarter of the data. |
+| The simulated operator follows the advice of `db drop --set-aside`, and `Keep` clears a doomed name | As strict. No loss of a kept database is accepted, and a later import of that name is now compared, not dropped. |
+
+## The sixteenth audit: fields that expire, and the shorter manual
+
+Someone who wrote none of the system ran the last two seeds, once each, on 32 cores. The first ran beside CI, and the second on a quiet machine. Both ran under `nice -n -5`, so they don't test starved nodes, and don't clear [16.161](bugs/16.161-late-rewrites-in-the-audit.md).
+The first three were earlier runs by others, and only their verdicts were handed on.
+
+| seed | program | run | load average | requests | faults | held | not checked | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 14400 | b7b80126 | | | 363,000 | | | | B3, W2, W4, W14: [16.103](bugs/16.103-a-block-with-only-its-first-command.md), since mended |
+| 14401 | not noted | from 0.3 | | | | 92 | | none |
+| 14402 | 1483aea | | | | | 89 | | none |
+| 14501 | 931afc9a | from 0.3 | 43 to 59 | 341,739 | 110 | 91 | 14 | none |
+| 14502 | 4b1a01dc | | 3 to 10 | 449,639 | 107 | 92 | 21 | none |
+
+### The list
+
+The 79 saved promises are unchanged. After seed 14501 the list gained eight, which have no verdicts of their own and so count as not checked.
+A trial covers three of them under older ids: a hash that ends with its last field (W43, under W7), the purge of expired fields (P16, under P1), and a rewind's undo (C14, under C12).
+Only tests and benchmarks cover `accept-loss` after a split, small databases on a full disk, overload, a crowd over TLS and a starved machine (W44, S20 to S23).
+
+Since 1483aea, `docs/promises.md` has lost no promise, and two excuses: for a rewind's undo, and for the archive after a rebuilt catalog. It has two new limits, and neither falls below the saved list:
+
+- A cluster client needs a current map. The saved list has no partitions.
+- One machine [can't detect](bugs/12.64-a-fast-clock-that-stood-still.md) a fast clock that then stands still (P3). The saved list's faults leave out clocks that stand still.
+
+The [six older limits](#promises-that-had-fallen-below-the-list) are still below the saved wording. So are the [open bugs](../README.md#known-issues) that break B4, B7, B10, S1 and S9.
+Two more were found by others meanwhile, and no trial reaches them: 17.120 breaks S12 and T5, and 17.101 breaks S10 and P14.
+
+### Tests that shrank since c50e703
+
+| test | verdict |
+| --- | --- |
+| `test_upgrade.py` | Only live upgrades from 0.1 and 0.2 went, with an expected failure at format 2. The rest now starts from 0.3, and is stricter: an old node on an empty folder must exit. |
+| `one_way_test` | Three cases were for formats 1 and 2. Two expected failures pass, and stay as such at format 3. **Weaker:** that of 10.23, at an interval of 8 s, became a passing test at 20 minutes. |
+| `crowded_test` | Two cases were for format 1. **Weaker:** the expected failures of 6.12 and 10.65 moved from 8 s to 20 minutes in the same way. The second now lets 20 writes be held back, and nothing keeps its old bound of 3 N on lateness at 8 s. |
+| the clock tests of `tests/admin` | 55 cases became 65, in three files. Three were for format 2, two expected failures pass, and one case moved to format 3. **Weaker:** the expected failures of 10.89 and 12.64 now assert the limit instead, with the same faults. Both limits have a sound argument. |
+| `wary_clock_test` | Moved, with every assertion, to `OwnClock.GivesBothReadingsUntilAStepHasLasted`. |
+| `pool_test` | Two cases were for format 1's messages, which have gone. |
+| `failover_test` | Three cases were for format 2. Each has a twin at the newest format. |
+| `folders_test` | One case was for format 1. |
+| `insight/retention_test` | One expected failure was for format 2, and another passes. The old cases keep the old cap on the pool, though a larger one may now be advised. As strict. |
+| `test_schedule_limits.py` | Mostly stricter: each known miss has a ceiling. **Weaker:** five waves may be 0.1 N late, not 0.05, unless the pool is 2.6 times the load. The aim for 30% of a fleet's catch-up went from 0.2 N to 0.28 N, and is still missed. |
+| `slow_workers_test` | Stricter: the expected failure of 8.52 passes with the same load and bound, and has two more cases. |
+| `MissedSplitTest.TheFollowerStandsInForBothHalves` | Stricter: the expected failure of 16.125 passes, and it checks every key, the other hosts' return and a purge. |
+| the drill's check of phases | As strict. It adds the families that appear under traffic, but a phase that was noted first always wins, and the end must match exactly. |
+
+Every case that became weaker was an expected failure that turned into a stated limit or got a lower aim. None of those was mended.

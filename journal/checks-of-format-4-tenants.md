@@ -27,6 +27,7 @@ All four were found by reading, and none by the faults.
 | Salvages that were killed | No count differed from its listing, in the database or in a restore of it. The restore mended itself |
 | A group's lag | 4,000 random steps. `lag` was exact, and `entries-read` was exact or null |
 | TLS 1.2 and 1.3 | Hellos in pieces down to one byte, up to 2 MB sent with the last step, half closes, 289 refusals at the limit, and five shutdowns in a crowd |
+| `CLIENT LIST`, and the size in `db show` | Through a split, a paused host and killed ones. Each connection was listed once and no other tenant's, or the list said that it was incomplete. The size counted unflushed writes, and shared files once |
 | Flags, quotas, drops, the catch-up | As the manual says |
 
 ## What is left

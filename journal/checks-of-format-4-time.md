@@ -10,7 +10,7 @@ A second reader, who wrote none of it, aimed at [one clock](one-clock.md) and [c
 | 12.61, on that page | a step back, and a blocked client's claim to a push that expires |
 | [12.62](bugs/12.62-a-gap-that-the-listener-did-not-count.md) | a standstill or a leap, and subscribers |
 | 12.63, on the page of 12.60 | the offset, and two failovers |
-| [12.64](bugs/12.64-a-fast-clock-that-stood-still.md), which is open | a fast only clock, and a standstill |
+| [12.64](bugs/12.64-a-fast-clock-that-stood-still.md), which is a limit | a fast only clock, and a standstill |
 
 After a step back, `purged_through` may read as unknown, where the manual says that it counts for less. That happens while the log has entries from the fast stretch.
 

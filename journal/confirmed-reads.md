@@ -42,7 +42,7 @@ It was made to forget that reckoning's upper bound. [A rule that needs no detect
 | the forwarder says nothing until it has proof, or hangs up | With etcd down there is none, and clients resend after a hang-up. |
 | check the window by the backups' clocks | They may have been paused too, and an only replica has none. |
 | call the forwarder back before logging | Not enough. Its answer may wait out the pause, and the next write be taken up first. |
-| **call back, and have the database's other requests wait for a call too while the write is unlogged** | It needs no clock (`host/call_backs.h`). A forwarder of 0.3 answers such calls. |
+| **call back, and have the database's other requests wait for a call too while the write is unlogged** | It needs no clock (`host/routing/call_backs.h`). A forwarder of 0.3 answers such calls. |
 
 Desks leave a database's reads to the loop while it has such a write. The window stays for peers of 0.3.
 
@@ -79,6 +79,32 @@ The hosts use under 5 cores, so the time goes in waiting.
 **A wrong guess** was that too few desks open, since they idle while their answers are held. A crowded machine did show 3 of 8. Counting such work twice gained nothing on the quiet one,
 which had all 8 open and did 154,000, so that was taken out.
 
-**The next guess,** which is untested, is the lock between the loop and its desks (`os/door.h`). The loop used to sleep through a load of reads. Now each round takes up to three turns of it, and each turn
-shuts out all desks, wakes those that fell asleep, and makes the next turn wait for their visits. If so, the cure is to send and take heartbeats without shutting the doors: on a thread and a
-connection of their own, with the answered number in an atomic that desks read. A backup's `Detach` would have to come that way too.
+## Where the time went
+
+**In waking threads.** On these virtual machines that costs the waker 10 to 25 us, and it was 60% of the loop's profile. For each round the loop woke two followers and up to eight desks,
+one after another, with its doors shut (`os/door.h`). Desks then fell asleep at the doors, and had to be woken too. The loop also shared its 8 cores with 8 desks, and might displace one during a visit.
+
+Each row adds one change to the row named. The setting is that of `confirm-near`, with runs of 1 s. Rates are thousands a second, from every run.
+
+| | change | `GET`s | pipeline 16 | a tenth are `SET`s | kept |
+| --- | --- | --- | --- | --- | --- |
+| | reads by lease | 423, 469, 443 | 3,352, 3,892, 3,149 | 194, 243, 205 | |
+| A | confirmed | 128, 164 | 1,455, 1,723 | 110, 117 | |
+| B | A, and desks and peers are woken once the doors are open | 193, 202 | 1,642, 1,727 | 135, 125 | yes |
+| C | B, with one desk fewer | 229, 251 | 2,064, 2,236 | 148, 159 | yes |
+| D | C, and a visit gives way after 5 us, not 50 | 244, 262 | 2,128, 2,253 | 150, 158 | yes |
+| | C, spinning at a door for 100 us, not 20 | 254, 263 | 2,386, 2,486 | 167, 152 | no |
+| E | D, and the loop polls for 50 us before it sleeps | 297, 283, 274 | 1,933, 1,848, 2,188 | 154, 149, 160 | no |
+| | D, and desks poll for 100 us | 253 | 2,213 | 153 | no |
+| | D, and a desk writes 8 answers between looks at its sockets | 287 | 2,048 | 146 | no |
+| | C, and every thread polls, the followers' too | 339 | 2,027 | 162 | no |
+
+With three leaders on 8 shared cores, A did 174, D 234, and leases 412, in one run each. There polling gained nothing, and writing a few answers at a time lost 15%.
+That had been a wrong guess: it was to keep a desk busy during a round, but smaller batches wake the clients more often. Nor are the notes for each database
+the cause, since 4 tenants did only 8% better than 64.
+
+**It is still a miss,** at 0.57 of the rate by lease. A read passes five sleeping threads more than it did: the loop, the two followers, the loop and its desk.
+
+The cure that is left takes the loop out of the way. Each desk has a connection to each follower, and asks there whether the databases of its visit are still in their epochs.
+That needs no order with a `Detach`. It adds one round trip of 0.11 ms to a cycle of 0.55, for about 0.8. It needs a new message, and a read that used the time needs
+the check for clocks that stood still, which only the links now make.

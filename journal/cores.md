@@ -30,7 +30,7 @@ A glance takes no references to cached pages, since all cores would contend for 
 A miss is read from the page cache at the desk, and one batch in 64 takes its misses to the loop so that the cache still learns.
 
 ## What it gained
-Medians of three runs, with 256 connections and 64 skewed tenants. [Performance](../docs/performance.md#requests-on-eight-cores) has the ranges and the method.
+Medians of three runs, with 256 connections and 64 skewed tenants. [Performance](earlier-figures.md#requests-on-eight-cores) has the ranges and the method.
 
 | | aim | no pipeline | pipeline 16 |
 | --- | --- | --- | --- |

@@ -54,7 +54,7 @@ times. A host that forwards a large value still sends it whole.
 
 A neighbour's write p99 over its p99 alone fell from 94 to 4.1 beside `DELRANGE`s, from 135 to 4.7 beside `APPEND`s, from 582 to 7.1
 beside `SET`s of 16 MiB, and from 13 to 3.2 beside `RANGE`s. Beside small `SET`s it rose from 1.5 to 2.0. The earlier figures are from
-another run. [The manual](../docs/performance.md#a-quiet-tenant-beside-a-flood) has the ranges. Only `KEYS` is within the aim of 1.5.
+another run. [The manual](earlier-figures.md#a-quiet-tenant-beside-a-flood) has the ranges. Only `KEYS` is within the aim of 1.5.
 
 One database is still served more slowly than by 27fa33d. Profiles of pipelined `GET`s and `SET`s on one thread, on a loaded machine,
 showed no cause. How much of the difference comes from desks was not measured.

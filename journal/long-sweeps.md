@@ -107,3 +107,12 @@ None lost a write, and one of the 10,000 failed by lateness or a slow recovery. 
 
 Of the planted bugs, 25 of the 26 that `host_test` must catch were run. Two got through, [since reads were confirmed](confirmed-reads.md): `count-a-lease-from-its-answer`, whose test no longer kept a lease renewed,
 and `log-an-abandoned-forward`, which a call back hid from its test. Both are caught again. The planted bugs of other parts were not run.
+
+## With rounds, patches, partitions and the archive
+
+Of seeds 7000000 to 7001999 at 3142f9e, one failed: 7001889, where [a rebuild lost the cluster's settings](bugs/15.120-settings-lost-in-a-rebuild.md). It passes with the fix.
+
+## A directed test that takes "unknown" for late
+
+`Crowded.NorOnTheSlowestDisksAtTheShortestIntervalThatIsPromised` failed at one commit, and passed at its neighbours. Six seconds after the disks became slow, a follower was fetching
+a file by itself. A host makes no claim meanwhile, and the test looked just then. No rewrite was late, and neither the test nor the code was changed.

@@ -1,7 +1,7 @@
 # The object store
 
 The archive needs a place outside the cluster. `io::ObjectStore` is that place: put, get, list and delete, in a folder, in S3, or
-simulated. One test holds all three to one contract, with a real SeaweedFS 4.18 standing in for S3. No command uses it yet, and nothing was timed.
+simulated. One test holds all three to one contract, with a real SeaweedFS 4.18 standing in for S3. Nothing was timed.
 
 | question | chosen | what lost, and why |
 | --- | --- | --- |

@@ -1,10 +1,10 @@
 # Reading and writing RDB files
 
-Tenants move in and out by Redis's snapshots. `src/rdb` reads and writes them, and knows nothing of Neap's engine. No command uses it yet, and nothing was timed.
+Tenants move in and out by Redis's snapshots. `src/rdb` reads and writes them, and knows nothing of Neap's engine. [Imports and exports](import-and-export.md) use it.
 
 | question | chosen | what lost, and why |
 | --- | --- | --- |
-| A library | None but liblzf, and Boost's CRC | Debian has no RDB parser for C or C++. |
+| A library | None. liblzf [was too slow](import-and-export.md#why-two-of-the-three-miss-the-target) | Debian has no RDB parser for C or C++. |
 | The reader's shape | Plain code that pulls bytes from a source and hands pieces to a sink | A state machine that is fed bytes. A stream nests four levels deep, and would need a state for each. The price is that a caller on a loop must give the reader a thread or a fiber. |
 | Errors | The first one sticks in the input, and later calls give nothing | A `Result` from every number doubles the code. |
 | What is no key's value: functions, a module's own data, idempotent producers | The sink is told, and decides | Refusing: Redis 8 ships with modules that may write such data into a file that has only plain keys. Skipping in silence breaks a promise. |

@@ -1,4 +1,6 @@
-# The work that has not been released
+# The work that 0.5 left out
+
+It has since been [merged into 0.6](merging-the-growth-work.md). This page is as it stood at 0.5.
 
 After 0.4 came partitions, the archive, import, expiring hash fields and faster paths. CI refused that work three times, each time for a different test that failed only now and then.
 Version 0.5 only fixes bugs, so it starts from 41716b6 again.

@@ -166,7 +166,7 @@ own cold copy from disk, and by my estimate reach only 0.58.
 533bd65 and 0e7bb38, alternately, three runs each, on a 32-vCPU EPYC VM that ran nothing else, with ext4.
 RocksDB ran after each case, and each pair of runs had its own seed. 533bd65 lists only the first of the
 TLS cases, so its benchmark was given the others' flags. The new code's ratios to RocksDB are in
-[performance](../docs/performance.md#rewrites).
+[performance](earlier-figures.md#rewrites).
 
 | case | 533bd65, MB a CPU-second | 0e7bb38 | new, x old | 533bd65, x RocksDB | its three copies |
 | --- | --- | --- | --- | --- | --- |

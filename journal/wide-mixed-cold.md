@@ -23,7 +23,95 @@ Only the form of a `SCAN` page and of a stream id is checked. `DBSIZE` is left o
 - `mixed` can stop low. Two unlucky first probes cap it at 10,800, as happened to the writing mix at 3eb4e98. Take that figure as a lower bound.
 - `mixed` and `cold-1kb` have one run each. `cold-100b`, and cgroups of version 2, have not been run.
 
-## `wide`, kind by kind
+## `wide` at 0955c55, kind by kind
+
+Three alternated runs of 0.4 s for each kind (`wide --runs 1 --window 34`), with no warm-up, on a 32-vCPU AMD EPYC VM with one disk. The peers ran beside c50e703, and each run of 0955c55 is compared with the run just before it.
+Ratios for single kinds, and all ratios between the versions, come from rates rounded to three digits.
+
+- **The first pair flatters 0955c55.** The VM waited for its host's processors for 90, 0.7 and 2.8 s in the runs of c50e703 and the peers, of about 1,000 CPU-seconds each. It waited under 0.8 s in each of the others.
+- Valkey's `SET`s were a quarter slower than in the earlier timing below. That accounts for more of the rise in Neap's ratio for `SET` than Neap's own rate does.
+- In the third run, pipelined `EXPIRE`, `SET`/`DEL` and forwarded `SET` fell to about half of their rates in the other two, with no more CPU for each. That suggests a wait. The cause is not known.
+- `GET` of 4 KB, on 32 connections, lost the most.
+
+A cell has thousands of requests a second, as the median and range. Neap's then have the microseconds of CPU that all of its processes spend on each.
+
+| kind | c50e703 | 0955c55 | ratio | Valkey | Kvrocks |
+| --- | --- | --- | --- | --- | --- |
+| GET | 346 (300 to 355); 19 | 171 (165 to 188); 31 | 0.54 (0.48 to 0.55) | 175 (160 to 210) | 268 (200 to 299) |
+| MGET of 10 | 245 (215 to 267); 29 | 144 (137 to 166); 42 | 0.64 (0.54 to 0.68) | 167 (136 to 196) | 153 (105 to 165) |
+| SCAN of 10 | 103 (91.2 to 140); 61 | 94.8 (93.3 to 112); 55 | 0.91 (0.68 to 1.23) | 191 (168 to 204) | 234 (164 to 253) |
+| HGETALL | 289 (179 to 312); 25 | 191 (173 to 212); 32 | 0.66 (0.55 to 1.18) | 166 (147 to 171) | 201 (136 to 203) |
+| SISMEMBER | 306 (279 to 345); 24 | 197 (192 to 216); 31 | 0.64 (0.56 to 0.77) | 188 (181 to 193) | 273 (191 to 275) |
+| ZSCORE | 310 (283 to 315); 24 | 204 (181 to 213); 31 | 0.69 (0.57 to 0.72) | 178 (174 to 179) | 251 (182 to 261) |
+| ZREVRANGE of 10 | 247 (233 to 256); 30 | 186 (176 to 198); 34 | 0.75 (0.69 to 0.85) | 165 (161 to 166) | 151 (107 to 160) |
+| LRANGE of 10 | 269 (264 to 275); 27 | 171 (168 to 195); 36 | 0.64 (0.61 to 0.74) | 173 (168 to 173) | 205 (148 to 212) |
+| XREVRANGE of 10 | 205 (201 to 206); 35 | 128 (119 to 147); 47 | 0.64 (0.58 to 0.72) | 126 (101 to 148) | 137 (95.1 to 144) |
+| PUBLISH | 213 (156 to 222); 32 | 163 (161 to 168); 35 | 0.76 (0.73 to 1.08) | 153 (153 to 178) | 13.8 (11.1 to 15.4) |
+| forwarded GET | 71.4 (46.2 to 88.9); 76 | 108 (100 to 109); 48 | 1.40 (1.23 to 2.34) | | |
+| forwarded HGETALL | 87.5 (73.9 to 87.6); 60 | 94.3 (92.4 to 96.4); 55 | 1.10 (1.05 to 1.28) | | |
+| GET, pipeline 16 | 3,014 (3,003 to 3,142); 2.5 | 1,871 (1,803 to 1,874); 3.4 | 0.60 (0.60 to 0.62) | 1,547 (1,200 to 2,264) | 1,440 (938 to 1,525) |
+| MGET of 10, pipeline 16 | 918 (828 to 1,060); 7.6 | 615 (602 to 633); 9.9 | 0.66 (0.58 to 0.76) | 359 (336 to 360) | 287 (218 to 315) |
+| SCAN of 10, pipeline 16 | 201 (197 to 219); 19 | 245 (219 to 300); 16 | 1.24 (1.00 to 1.49) | 905 (753 to 954) | 696 (488 to 775) |
+| HGETALL, pipeline 16 | 1,703 (1,633 to 1,768); 4.2 | 990 (964 to 1,069); 6.2 | 0.59 (0.56 to 0.63) | 431 (313 to 487) | 500 (334 to 507) |
+| SISMEMBER, pipeline 16 | 2,085 (1,984 to 2,247); 3.4 | 1,469 (1,324 to 1,532); 4.2 | 0.65 (0.64 to 0.77) | 1,365 (1,032 to 1,677) | 1,275 (830 to 1,294) |
+| ZSCORE, pipeline 16 | 1,869 (1,779 to 2,017); 3.8 | 1,317 (1,207 to 1,379); 4.7 | 0.68 (0.65 to 0.74) | 1,405 (952 to 1,528) | 1,111 (781 to 1,215) |
+| ZREVRANGE of 10, pipeline 16 | 966 (920 to 1,032); 7.1 | 829 (820 to 851); 7.4 | 0.86 (0.82 to 0.89) | 641 (562 to 802) | 318 (216 to 325) |
+| LRANGE of 10, pipeline 16 | 1,218 (1,140 to 1,253); 5.7 | 795 (784 to 854); 7.7 | 0.70 (0.63 to 0.70) | 767 (658 to 916) | 553 (354 to 585) |
+| XREVRANGE of 10, pipeline 16 | 621 (575 to 638); 11 | 450 (434 to 474); 14 | 0.75 (0.71 to 0.76) | 200 (186 to 228) | 284 (176 to 289) |
+| PUBLISH, pipeline 16 | 1,405 (1,318 to 1,457); 4.4 | 1,074 (1,033 to 1,204); 5.3 | 0.81 (0.71 to 0.86) | 1,088 (913 to 1,231) | 13.4 (7.13 to 14.4) |
+| forwarded GET, pipeline 16 | 747 (731 to 781); 6.7 | 779 (705 to 823); 6.6 | 1.04 (0.96 to 1.05) | | |
+| forwarded HGETALL, pipeline 16 | 377 (320 to 378); 12 | 400 (374 to 442); 12 | 1.17 (1.06 to 1.17) | | |
+| SET | 79.3 (74.6 to 87.9); 56 | 84.4 (81 to 94.5); 54 | 1.02 (0.96 to 1.27) | 18.3 (14.3 to 26.5) | 1.22 (0.853 to 1.22) |
+| MSET of 10 | 50.7 (45.6 to 55.8); 88 | 56.5 (54.3 to 61.4); 84 | 1.19 (1.01 to 1.21) | 14.7 (12.8 to 19.5) | 0.857 (0.852 to 1.21) |
+| EXPIRE | 72.1 (66.4 to 79.6); 60 | 76.9 (73.6 to 87.2); 62 | 1.16 (0.92 to 1.21) | 21 (20.8 to 26.2) | 0.853 (0.85 to 1.23) |
+| SET/DEL | 68.6 (67.3 to 89.8); 66 | 85.4 (84.6 to 95.4); 55 | 1.24 (0.94 to 1.42) | 23.4 (18.8 to 25.9) | 0.856 (0.855 to 0.874) |
+| INCR | 76.6 (73 to 95.7); 58 | 89.9 (87.9 to 103); 53 | 1.15 (0.94 to 1.41) | 20.9 (17.7 to 27.6) | 0.856 (0.851 to 0.873) |
+| SETBIT | 76.6 (72.7 to 92.9); 58 | 90.3 (89.8 to 101); 52 | 1.18 (0.97 to 1.39) | 21.6 (21.5 to 26.2) | 0.856 (0.853 to 1.23) |
+| HSET | 61.1 (54.2 to 63); 75 | 79 (78.9 to 82); 60 | 1.29 (1.25 to 1.51) | 19.7 (19 to 27.6) | 0.853 (0.85 to 0.855) |
+| SADD | 66.7 (61.2 to 76.4); 69 | 83.5 (82.9 to 91.3); 55 | 1.25 (1.09 to 1.49) | 20.7 (16.2 to 27.3) | 0.856 (0.854 to 1.22) |
+| ZADD | 38.1 (31 to 45.2); 115 | 59.5 (57.5 to 59.7); 80 | 1.51 (1.32 to 1.93) | 19.3 (16.9 to 23.3) | 1.21 (0.854 to 1.21) |
+| LPUSH | 56.7 (48.1 to 64.8); 80 | 74.8 (68.2 to 79.7); 63 | 1.32 (1.05 to 1.66) | 20.9 (18.3 to 24.5) | 0.867 (0.853 to 1.22) |
+| LPUSH/RPOP | 59.8 (47.5 to 64.8); 74 | 73 (64.6 to 79.9); 64 | 1.22 (1.00 to 1.68) | 26.5 (17.8 to 37.1) | 0.857 (0.856 to 0.869) |
+| XADD | 47 (42.5 to 51.8); 96 | 64.2 (59.6 to 66.9); 74 | 1.37 (1.15 to 1.57) | 18.8 (18.5 to 24.7) | 0.857 (0.851 to 1.22) |
+| XADD/XREADGROUP | 46.5 (42.7 to 47.2); 97 | 53.8 (51 to 59.6); 87 | 1.16 (1.08 to 1.40) | 19.6 (16.4 to 26.2) | 0.859 (0.852 to 1.19) |
+| MULTI of 2 | 65 (62.6 to 71.8); 69 | 83.1 (73.8 to 89.7); 58 | 1.33 (1.03 to 1.38) | 17.3 (13.1 to 35.2) | 0.857 (0.852 to 0.859) |
+| EVAL | 53.1 (51.8 to 63.3); 84 | 72.3 (62.6 to 73.4); 65 | 1.38 (0.99 to 1.40) | 21.7 (18.4 to 40) | 0.86 (0.851 to 0.862) |
+| forwarded SET | 62.3 (61.2 to 74.9); 71 | 79.2 (69.8 to 80.8); 61 | 1.29 (0.93 to 1.30) | | |
+| forwarded ZADD | 33.6 (28.4 to 35.2); 135 | 45.2 (43 to 48.2); 106 | 1.43 (1.22 to 1.59) | | |
+| SET, pipeline 16 | 540 (516 to 629); 8.6 | 568 (540 to 621); 8.2 | 1.05 (0.86 to 1.20) | 178 (118 to 184) | 13.6 (13.2 to 15) |
+| MSET of 10, pipeline 16 | 124 (114 to 138); 29 | 137 (121 to 144); 26 | 1.10 (0.88 to 1.26) | 62.4 (33.9 to 63.1) | 12.1 (10.5 to 12.1) |
+| EXPIRE, pipeline 16 | 517 (492 to 586); 8.4 | 488 (260 to 586); 8 | 0.83 (0.53 to 1.13) | 249 (151 to 278) | 13.6 (13 to 13.7) |
+| SET/DEL, pipeline 16 | 572 (545 to 639); 7.2 | 532 (233 to 606); 7.5 | 0.83 (0.41 to 1.11) | 202 (131 to 245) | 13.7 (12.7 to 15.2) |
+| INCR, pipeline 16 | 539 (472 to 656); 8.1 | 616 (526 to 675); 6.8 | 1.25 (0.80 to 1.31) | 224 (149 to 247) | 13.7 (13.5 to 15.4) |
+| SETBIT, pipeline 16 | 526 (491 to 584); 8.4 | 571 (518 to 643); 7.3 | 1.16 (0.89 to 1.22) | 200 (196 to 222) | 13.7 (13.6 to 15.3) |
+| HSET, pipeline 16 | 175 (164 to 208); 24 | 344 (319 to 355); 13 | 1.97 (1.53 to 2.16) | 164 (113 to 216) | 13.7 (13.7 to 14.8) |
+| SADD, pipeline 16 | 343 (296 to 401); 12 | 434 (368 to 435); 10 | 1.27 (0.92 to 1.47) | 186 (136 to 221) | 13.6 (12.8 to 14.4) |
+| ZADD, pipeline 16 | 88 (80.2 to 104); 47 | 170 (126 to 185); 24 | 2.10 (1.21 to 2.12) | 127 (111 to 150) | 13.6 (12.3 to 13.9) |
+| LPUSH, pipeline 16 | 236 (187 to 296); 19 | 256 (235 to 301); 17 | 1.28 (0.79 to 1.37) | 175 (144 to 209) | 13.7 (13.3 to 13.7) |
+| LPUSH/RPOP, pipeline 16 | 240 (209 to 274); 18 | 254 (186 to 320); 17 | 1.22 (0.68 to 1.33) | 183 (127 to 197) | 13.6 (12.9 to 13.6) |
+| XADD, pipeline 16 | 125 (122 to 153); 35 | 190 (159 to 191); 23 | 1.52 (1.04 to 1.57) | 141 (126 to 179) | 14.7 (13.5 to 14.8) |
+| XADD/XREADGROUP, pipeline 16 | 45.9 (43.7 to 51); 79 | 128 (124 to 129); 32 | 2.81 (2.43 to 2.93) | 86.1 (77 to 86.7) | 13.6 (12.3 to 13.7) |
+| MULTI of 2, pipeline 16 | 71.5 (71.2 to 88.7); 48 | 319 (300 to 321); 14 | 4.46 (3.38 to 4.51) | 110 (99.1 to 130) | 4.4 (3.41 to 4.43) |
+| EVAL, pipeline 16 | 243 (180 to 268); 17 | 213 (201 to 303); 19 | 0.83 (0.79 to 1.68) | 191 (119 to 192) | 4.47 (3.84 to 4.9) |
+| forwarded SET, pipeline 16 | 516 (490 to 673); 8.8 | 477 (309 to 563); 9.3 | 0.71 (0.63 to 1.09) | | |
+| forwarded ZADD, pipeline 16 | 78.2 (75.2 to 105); 52 | 124 (113 to 152); 32 | 1.65 (1.08 to 1.94) | | |
+| SET, 2,000 connections | 102 (92.1 to 146); 57 | 127 (107 to 149); 45 | 1.25 (0.73 to 1.62) | 41.2 (36.3 to 53.9) | 6.63 (6.62 to 6.64) |
+| GET 4 KB | 145 (128 to 178); 37 | 49.7 (49.6 to 56.8); 79 | 0.34 (0.32 to 0.39) | 156 (144 to 171) | 151 (135 to 154) |
+| GET 100 KB | 18.6 (16.8 to 21.3); 222 | 20.4 (18.5 to 21.4); 194 | 1.15 (0.87 to 1.21) | 66.3 (65.8 to 73.7) | 36.9 (35.7 to 44.9) |
+| forwarded GET 100 KB | 15.9 (15.7 to 18.8); 189 | 13.6 (12.1 to 16.6); 208 | 0.86 (0.64 to 1.06) | | |
+| GET 4 KB, pipeline 16 | 432 (405 to 567); 7.5 | 373 (350 to 516); 7.3 | 0.86 (0.62 to 1.27) | 977 (882 to 1,025) | 581 (577 to 613) |
+| GET 100 KB, pipeline 16 | 40.3 (39.2 to 56.1); 78 | 31.8 (30.7 to 41.9); 83 | 0.76 (0.57 to 1.07) | 98.8 (95.6 to 101) | 59.5 (51.8 to 60.7) |
+| forwarded GET 100 KB, pipeline 16 | 21.6 (17.6 to 29.1); 140 | 18.6 (17.7 to 22.1); 158 | 0.86 (0.61 to 1.26) | | |
+| SET 4 KB | 15.5 (10.5 to 18.1); 182 | 13.4 (12 to 15.4); 238 | 0.77 (0.74 to 1.47) | 3.86 (3.72 to 3.98) | 0.157 (0.108 to 0.157) |
+| APPEND to 100 KB | 2.56 (2.4 to 3.38); 1,438 | 9.95 (9.42 to 19.1); 374 | 3.89 (2.79 to 7.96) | 6.04 (3.38 to 6.2) | 0.153 (0.153 to 0.153) |
+| SET 100 KB | 3.7 (2.89 to 4.3); 1,076 | 3.28 (3.02 to 3.97); 1,256 | 0.82 (0.76 to 1.37) | 2.16 (2.12 to 2.19) | 0.153 (0.108 to 0.153) |
+| forwarded SET 100 KB | 2.65 (2.27 to 3.57); 1,391 | 2.78 (2.54 to 2.84); 1,433 | 1.07 (0.71 to 1.22) | | |
+| SET 4 KB, pipeline 16 | 47.6 (32.5 to 58.9); 76 | 47.1 (43.2 to 58.5); 81 | 0.99 (0.73 to 1.80) | 25.3 (19.2 to 26) | 2.17 (2.14 to 2.23) |
+| APPEND to 100 KB, pipeline 16 | 2.29 (2.03 to 2.89); 1,462 | 78.5 (57.2 to 91.3); 46 | 34 (20 to 45) | 61 (54 to 63) | 1.13 (1.09 to 1.13) |
+| SET 100 KB, pipeline 16 | 3.84 (2.86 to 3.87); 1,180 | 3.24 (3.22 to 4.4); 1,068 | 0.84 (0.84 to 1.54) | 3.25 (3.13 to 4.21) | 1.08 (1.03 to 1.11) |
+| forwarded SET 100 KB, pipeline 16 | 2.74 (2.37 to 3.19); 1,328 | 2.81 (2.28 to 2.97); 1,286 | 1.03 (0.71 to 1.25) | | |
+
+## `wide` at 3eb4e98, kind by kind
 
 Three alternated runs of 0.4 s for each kind, on a 32-vCPU AMD EPYC VM with one disk. The peers ran beside c50e703, and both versions' ratios use those runs. 3eb4e98 is the first commit to confirm reads, and was timed just before its last rebase.
 The VM waited for its host's processors for 55, 27 and 0.5 s in c50e703's runs, of about 1,000 CPU-seconds each, and for 4.7, 0.2 and 0.4 s in the others. In `mixed` it waited 21 s with c50e703, and 1.7 with 3eb4e98.

@@ -6,7 +6,7 @@
 answered a ping as a source.
 
 **Fix.** A dismissed replica asks the in-sync hosts, and erases itself only when one shows all of its files and a log that is current or at
-least as long (`host/better_copy.cc`). `db accept-loss` can choose such a replica, and makes it a member again. From format 3 the controller
+least as long (`host/custody/better_copy.cc`). `db accept-loss` can choose such a replica, and makes it a member again. From format 3 the controller
 does not count unsound replicas as sources.
 
 **Test.** The last five tests of `StaleSurvivorTest`.

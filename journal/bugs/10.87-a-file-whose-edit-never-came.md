@@ -9,7 +9,7 @@ allowed lateness at intervals from 25 to 500 s.
 
 **Fix.** They keep it for no more than half of the lateness.
 
-**Test.** `Spares.AFileWhoseEditNeverComesLeavesABackupWithinTheLateness`.
+**Test.** `Spares.AFileWhoseEditNeverComesLeavesAFollowerWithinTheLateness`.
 
 **Cost.** At intervals from 11 s to 18 minutes, a backup gives up on a late edit sooner, and then fetches its files again.
 

@@ -10,7 +10,7 @@
 **Cause.** An heir that can't reach etcd rightly refuses the database, but the primary then chose the same one again. And a primary asked its backups to take over only when writes were waiting for a change in etcd.
 
 **Fix.** An heir that has refused is asked again only after the others. A host that has replicas reads from etcd every 5 s. If that fails while a peer gets through, its backups ask their primaries for their records.
-After three such failures in a row, its primaries ask their backups to take over (`host/stranding.h`).
+After three such failures in a row, its primaries ask their backups to take over (`host/health/stranding.h`).
 
 A sweep then found two faults in that fix.
 

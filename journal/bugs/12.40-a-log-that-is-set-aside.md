@@ -46,6 +46,11 @@ The tests are `UnreadableSegment.IsNamedByThePurgeOfADatabaseThatHasLeftTheHost`
 
 Setting files aside only at format 4 would have left bug 1.1 open until `upgrade --finish`, and for a folder whose label has yet to arrive. A step in the manual would have left the claim false for whoever missed it.
 
+## Restarts
+
+The quarter at first counted from each start, so that no wrong clock could shorten it. A host that never stayed up for that long then wiped nothing, and each restart made the neighbours' purges wait again.
+The bar now has the date. A clock that is fast at a restart can shorten the quarter, but only databases that are whole again are wiped, so that loses nothing. The test is `SetAsideLog.AndStaysPurgedOnAHostThatKeepsRestarting`.
+
 ## What remains
 
 - Bytes that can't be divided hold up every purge in the folder until the waiting replica is dealt with. A torn last batch is enough, and so is a segment of format 1. That is [23.160](23.160-a-log-that-cannot-be-divided.md).

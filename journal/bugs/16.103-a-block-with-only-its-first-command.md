@@ -10,3 +10,5 @@ If one of those then failed in another way, `Refuse` moved the steps out before 
 **Why the simulation missed it.** That has not been traced. It takes two different refusals in one pipeline, and then a block on the same connection.
 
 **The test** is `PendingBatch.IsSealedWholeAfterStepsThatWentAloneWereRefused`. The fix costs nothing.
+
+The audit met it on a partitioned database, at b7b80126, in one operation of 363,000. There a batch can also be confined to its first steps, and that count outlived them in the same way. An emptied batch forgets both.

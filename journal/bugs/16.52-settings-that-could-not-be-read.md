@@ -18,3 +18,9 @@ A rebuild counts such a host as unheard, and is refused if there is no other. `-
 **Cost.** After a loss, a damaged copy needs `--accept-loss` before databases can be created.
 
 **Tests.** `CatalogLossTest.OrThoughNoHostCouldReadItsCopyForAWhile`, `OrTheOnlyHostThatHadThemCouldNot` and `DamagedCopiesAreGivenUpOnlyByConsent`.
+
+## The first cure, in the growth work
+
+There the lost settings also turned the archive off, so nothing erased it and no receipt named it (seed 8302627). That cure tried to read the copy for a minute, and then overwrote it.
+The mistake was to think that the choice lay between that and blocking for ever: the operator can decide. Its second cure refused the whole rebuild, and the one above replaced it in [the merge](../merging-the-growth-work.md).
+The tests with the archive on are `ArchivedSecret.*`.

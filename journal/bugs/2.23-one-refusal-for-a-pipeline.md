@@ -12,3 +12,5 @@ then comes as a new batch.
 **The cost.** Each command that fails so takes its own time to.
 
 **What lost.** Retrying step by step from the client's host would multiply the 4 s wait of a database with no primary.
+
+**It came back** when a command that could never fit in memory began to get `ERR`, for bug 11.104. The test had used another refusal. `SoIsOneThatCouldNeverFitInMemory` uses this one.

@@ -7,6 +7,7 @@ So were counters.
 
 **The fix.** An entry has a bit for "the expiry is the family's", in the log and in runs (format 3). Such commands pass on only
 `Value::own_expiry`, so the family's TTL is applied afresh.
+| the same restore, run by the program of 0.3, which can't be taught to refuse | Hosts are prepared before the last look, and from then on refuse that program's uploads. They know it by a field that it left empty. Running it again with this version asks |
 
 **The test.** `FamilyTtl.EveryWriteStartsItAgainButLeavesTheTenantsOwn` and `ANewPrimaryKnowsWhoseExpiryItIsAndAWriteEndsOneThatWasEnded`.
 

@@ -6,7 +6,7 @@ drained were never closed.
 **Cause.** Each host compared the overlap's end with its own clock, and the operator's clock set that end. A host did not ask for a
 database's record while its route named itself as the primary, even when its replica had gone.
 
-**Fix.** A host takes the middle of its own clock and two others, from its links' heartbeats (`host/common_time.h`), and dials some if an
+**Fix.** A host takes the middle of its own clock and two others, from its links' heartbeats (`host/finding/common_time.h`), and dials some if an
 old password needs them. With fewer to hand it goes on from their last agreement. `db set` takes the middle of three too.
 It first took the database's time, but with one copy that is one host's clock.
 Having the primary erase the password was the other choice, but an overlap must end while etcd is away too. A host with no replica always asks.

@@ -9,7 +9,7 @@
 `purges`, `db list --json`, `why` and the JSON of other `db` commands also printed figures that they did not note, and a host that is away counts with the noted one. They
 now note them first. A note is no longer given up because someone else has raised a figure meanwhile.
 
-**Tests.** `ABackupThatOnlyDiesOrRestartsTakesNoClaimBack`, and `tests/e2e/test_shown_figures.py`.
+**Tests.** `AFollowerThatOnlyDiesOrRestartsTakesNoClaimBack`, and `tests/e2e/test_shown_figures.py`.
 
 **Cost.** A report makes one swap for each database whose figure has risen since it was last noted, 32 at a time. Not measured on a large fleet.
 

@@ -7,7 +7,7 @@
 **Fix.** The disk's own threads keep the age of their oldest call, so a call still counts after its caller has given up. A commit or a read of 3 s, or any other
 call of 10 s, stalls the folder. The scrub leaves a folder that stalls, and goes on with the others.
 
-**Tests.** `StuckDisk.APrimaryIsLeftThoughNobodyWrites` and `StuckDisk.ABackupKeepsNoDeletedValueOnTheOthers`. The simulation's stalls lasted 8 s at most, under steady writes.
+**Tests.** `StuckDisk.APrimaryIsLeftThoughNobodyWrites` and `StuckDisk.AFollowerKeepsNoDeletedValueOnTheOthers`. The simulation's stalls lasted 8 s at most, under steady writes.
 
 **Cost.** One reading of the clock for each disk call; not measured. A sound disk that takes 3 s over a read now loses its databases for that long.
 

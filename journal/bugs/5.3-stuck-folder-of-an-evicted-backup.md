@@ -6,7 +6,7 @@
 
 **Fix.** That wait ends when commits no longer need the backup, whatever the reason.
 
-**Test.** `Folders.ABackupsThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted`.
+**Test.** `Folders.AFollowersThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted`.
 
 **Cost.** None.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A replica that is out of sync, and has heard for `--replace-after` that others have a primary, tells the controller that it should go elsewhere.
 
-**Tests.** `ALastingFault.ThatCutsABackupOffFromItsPrimaryAloneHasItReplacedAndPurged`.
+**Tests.** `ALastingFault.ThatCutsAFollowerOffFromItsPrimaryAloneHasItReplacedAndPurged`.
 
 **Cost.** A copy of the database. It needs format 2.

@@ -72,7 +72,7 @@ In the test, the only worker falls to 1.2 MiB/s five seconds before 24 MiB are d
 | --- | --- |
 | Divide the job among idle workers | Not built. It does nothing for a pool of one, and a job would need bounds on its keys |
 | Ask earlier | 12 s of 60 is a waste of 20% |
-| Keep every slice small enough for 1 MiB/s, by splits too | On time. But in that work, loading 330 MB cost the hosts 17% more CPU at an interval of 20 minutes, and 26% more at 60 s (single runs) |
+| Keep every slice small enough for 1 MiB/s, by splits too | Built ([patch](8.52-cut-every-slice.patch), for c798055), and on time. But in that work, loading 330 MB cost the hosts 17% more CPU at an interval of 20 minutes, and 26% more at 60 s (single runs) |
 | **Rewrites cut for 1 MiB/s, or for the database's own average load if that is more. A slice that has tripled is split once, at the last safe moment** | Chosen: `schedule/slowdown.h`. It costs a load at most one rewrite, and none if its trigger comes first |
 
 Three things were added to what that work had:

@@ -13,7 +13,7 @@ It now bars all of them too.
 **Fix.** The detour is part of `rpc::Dialer`, so it covers every call of those who use it: all fetches, and a leaver's proof. Once dials have been refused, or unanswered for 1.5 s, a call goes back over a link that the peer has dialled.
 Each link says whose it is, and a primary keeps one to each former member that still has a copy. Calls that diagnose the network take no detour.
 
-**Tests.** `OneWay.ABackupThatCannotDialItsPrimaryHoldsUpNoPurge`, the two after it, `OneWayForNewConnections` and `OneWayFromAll`. On real processes, with an `nft` rule, the restarted backup was clean and in sync after 4 s.
+**Tests.** `OneWay.AFollowerThatCannotDialItsPrimaryHoldsUpNoPurge`, the two after it, `OneWayForNewConnections` and `OneWayFromAll`. On real processes, with an `nft` rule, the restarted backup was clean and in sync after 4 s.
 
 **Cost.** One more small call on each new link, which earlier releases refuse. A primary goes on dialling a host that was replaced while it was away, until that returns or is removed.
 On the detour, commits can queue behind two chunks of 256 KiB for each data folder. Not measured.

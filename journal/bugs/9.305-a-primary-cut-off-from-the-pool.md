@@ -7,7 +7,7 @@
 **Cause.** A primary handed over for failing jobs only if its disk was full. No lasting fault of the simulation cut a host from the pool alone. One now does, from format 2.
 
 **Fix.** A host whose jobs fail, and none of which is answered, tries a few workers itself and has a few peers try the same. If only a peer gets through, the host says in its heartbeats that it is `stranded`.
-It then leads only where no other replica can, as one that keeps dying does, until it reaches a worker again (`host/stranding.h`).
+It then leads only where no other replica can, as one that keeps dying does, until it reaches a worker again (`host/health/stranding.h`).
 
 It tries the workers over new connections. At first it reused any that was open, which a firewall may spare, and its own tries then kept that one alive. A tester of the core saw that in the code.
 

@@ -96,6 +96,24 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} databases are missing their purge deadlines."}
 
+      - alert: NeapArchiveBehind
+        expr: sum(neap_host_archive_behind_databases) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} databases have changes that are not archived."}
+
+      - alert: NeapArchiveLate
+        expr: sum(neap_host_archive_late_databases) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} databases have deleted data overdue in the archive."}
+
+      - alert: NeapArchiveFailing
+        expr: sum(neap_host_archive_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} hosts keep failing to use the archive."}
+
       - alert: NeapPoolDown
         expr: absent(neap_worker_slots)
         for: 5m

@@ -275,3 +275,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "A certificate of a ends within 30 days."}
+
+  - name: the archive's store fails
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_archive_behind_databases{instance="a"}', values: '0 3x30'}
+      - {series: 'neap_host_archive_late_databases{instance="a"}', values: '0x10 2x20'}
+      - {series: 'neap_host_archive_failing{instance="a"}', values: '0 1x30'}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: NeapArchiveBehind, exp_alerts: []}
+      - eval_time: 10m
+        alertname: NeapArchiveBehind
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "3 databases have changes that are not archived."}
+      - {eval_time: 10m, alertname: NeapArchiveLate, exp_alerts: []}
+      - eval_time: 20m
+        alertname: NeapArchiveLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 databases have deleted data overdue in the archive."}
+      - eval_time: 20m
+        alertname: NeapArchiveFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "1 hosts keep failing to use the archive."}

@@ -6,8 +6,10 @@
 
 #include "admin/catalog_loss.h"
 #include "admin/clocks.h"
+#include "admin/partitions.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
+#include "control/partition_keeper.h"
 #include "control/placement.h"
 #include "replication/timing.h"
 
@@ -75,6 +77,12 @@ Task<Result<>> CheckIsSilent(Cluster& cluster, Database dropped) {
 // A rebuild puts a dropped database back without its name, so `dropped` must list those.
 Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name, std::vector<DbId> dropped) {
   Result<Database> last = co_await cluster.catalog().FindLatest(name);
+  if (last && last->dropped && last->partitioning) {
+    NEAP_CO_LET(const Partitions all,
+                co_await control::AlignPartitions(cluster.runtime(), cluster.catalog(), last->id));
+    co_return co_await ForEachPartition(
+        all.size(), [&](std::size_t i) { return CheckIsSilent(cluster, all[i]); });
+  }
   if (last && last->dropped) co_return co_await CheckIsSilent(cluster, *std::move(last));
   if (last) co_return {};
   if (last.error().kind != ErrorKind::kNotFound) co_return Failure(last.error());
@@ -86,6 +94,10 @@ Task<Result<>> CheckNameIsSilent(Cluster& cluster, std::string name, std::vector
 }
 
 }  // namespace
+
+Task<Result<>> AwaitNameIsSilent(Cluster& cluster, std::string name) {
+  co_return co_await cluster.Persevere([&] { return CheckNameIsSilent(cluster, name, {}); });
+}
 
 Failure Taken(const std::string& name) {
   return Fail(ErrorKind::kInvalid, "there is already a database named '{}'", name);
@@ -101,6 +113,7 @@ Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
   NEAP_CO_TRY(co_await CheckCatalogNotLost());
   NEAP_CO_LET(reserved_,
               co_await cluster_.Persevere([&] { return cluster_.catalog().ReservedNames(); }));
+  for (const std::string& name : std::set(reserved_)) reserved_.emplace(catalog::WholeName(name));
   NEAP_CO_TRY(co_await cluster_.Persevere([&] { return ListDroppedIfRebuilt(); }));
   co_return co_await ForEach(names.size(), kCreationsAtOnce,
                              [&](std::size_t i) { return LookUp(names[i]); });
@@ -111,7 +124,9 @@ Task<Result<>> Admitter::ListDroppedIfRebuilt() {
   if (!rebuilt) co_return {};
   NEAP_CO_LET(const std::vector<Database> records, co_await cluster_.catalog().List());
   for (const Database& record : records) {
-    if (record.dropped && !record.holders.empty()) dropped_[record.name].push_back(record.id);
+    const std::string name(catalog::WholeName(record.name));
+    if (record.dropped && !record.holders.empty()) dropped_[name].push_back(record.id);
+    if (!record.dropped && PartitionNumber(record) > 0) partitioned_.insert(name);
   }
   co_return {};
 }
@@ -142,7 +157,7 @@ Task<Result<>> Admitter::Consult(NodeName host) {
   if (answered_.size() < kClocksAskedFirst) answered_.push_back(host);
   map_.SetLoad(host, report->load, report->nearly_full);
   if (report->sample) sample_ = report->sample;
-  for (const auto& [id, name] : report->strays) strays_.emplace(name, id);
+  for (const auto& [id, name] : report->strays) strays_.emplace(catalog::WholeName(name), id);
   co_return {};
 }
 
@@ -201,9 +216,14 @@ Task<Result<Database>> Admitter::Admit(Database draft) {
   NEAP_CO_TRY(co_await cluster_.Persevere(
       [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
   map_.SetNodes(cluster_.directory().nodes());  // Some may have been drained meanwhile.
+  if (partitioned_.contains(draft.name)) co_return Taken(draft.name);
+  const auto whole = draft.partition ? std::optional(draft.partition->first) : std::nullopt;
+  // An heir has as many as its model, on whichever hosts are best now.
+  const std::size_t replicas =
+      draft.wanted.empty() ? cluster_.directory().settings().ReplicasOfNew()
+                           : std::max<std::size_t>(draft.wanted.size(), catalog::kLeastReplicas);
   NEAP_CO_LET(const control::HostList hosts,
-              control::PlaceNew(map_, cluster_.directory().settings().ReplicasOfNew(),
-                                cluster_.runtime().random()));
+              control::PlaceNew(map_, replicas, cluster_.runtime().random(), whole));
   draft.created = cluster_.runtime().WallTime() + lead_;
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);

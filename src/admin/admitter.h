@@ -30,6 +30,8 @@ class Admitter {
   // The draft has its id. Fails likewise, and waits while one that was dropped may still serve
   // under its name. If another command has taken the name since Load, it returns that one's record.
   Task<Result<catalog::Database>> Admit(catalog::Database draft);
+  // Further partitions of its database go to other hosts, as far as they can.
+  void KeepApartFrom(const catalog::Database& partition) { map_.AddSibling(partition); }
 
  private:
   Task<Result<>> LookUp(const std::string& name);
@@ -43,12 +45,16 @@ class Admitter {
   control::FleetMap map_;
   std::map<std::string, catalog::Database> existing_;
   std::set<std::string> reserved_;
+  std::set<std::string> partitioned_;  // After a rebuild: the names that live partitions go by.
   std::multimap<std::string, DbId> strays_;
   std::map<std::string, std::vector<DbId>> dropped_;  // And not yet erased.
   std::optional<DbId> sample_;                        // A database that some host holds.
   std::vector<NodeName> answered_;
   Duration lead_{};  // Of the hosts' clocks over the command's.
 };
+
+// Until the last database of that name, which was dropped, can no longer serve.
+Task<Result<>> AwaitNameIsSilent(Cluster& cluster, std::string name);
 
 [[nodiscard]] Failure Taken(const std::string& name);
 

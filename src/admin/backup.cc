@@ -5,18 +5,17 @@
 #include "admin/backup_folder.h"
 #include "admin/backup_loss.h"
 #include "admin/backup_owner.h"
-#include "admin/clocks.h"
-#include "admin/exporting.h"
+#include "admin/barrier.h"
+#include "admin/borrowed_files.h"
+#include "admin/copying_partitions.h"
+#include "admin/inheritance.h"
 #include "admin/office_hours.h"
-#include "admin/restore_password.h"
+#include "admin/partitions.h"
 #include "admin/upgrade.h"
-#include "admin/waiting.h"
+#include "admin/uploading.h"
 #include "base/units.h"
 #include "catalog/backups.h"
 #include "catalog/password.h"
-#include "files/fetcher.h"
-#include "host/image_clock.h"
-#include "host/sealing.h"
 
 namespace neap::admin {
 namespace {
@@ -24,20 +23,10 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kFilesAtOnce = 8;
-constexpr Duration kChunkLimit = 30s;
+// They all share the operator's disk and link.
+constexpr std::size_t kUploadsAtOnce = 16;
 // A repeat that would destroy more than this share of a family's data asks first.
 constexpr double kMostUnaskedLoss = 0.5;
-
-std::uint64_t TotalBytes(const std::vector<FileInfo>& files) {
-  std::uint64_t bytes = 0;
-  for (const FileInfo& file : files) bytes += file.size_bytes;
-  return bytes;
-}
-
-Result<> CheckRestorable(const BackupIndex& index) {
-  const engine::Manifest& manifest = index.image.manifest;
-  return engine::CheckManifest(manifest, index.settings.all_families(), manifest.flushed_index);
-}
 
 Task<Result<BackupLoss>> WorstLoss(Cluster& cluster, BackupFolder& folder,
                                    const BackupIndex& earlier, const BackupIndex& later) {
@@ -55,7 +44,7 @@ Result<> GetConsent(const AskOperator& ask, const std::string& action) {
 // damaged.
 Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const BackupIndex& earlier,
                                 const BackupIndex& later, const AskOperator& ask) {
-  if (engine::Files(earlier.image.manifest) == engine::Files(later.image.manifest)) co_return {};
+  if (earlier.Files() == later.Files()) co_return {};
   const Result<BackupLoss> loss = co_await WorstLoss(cluster, folder, earlier, later);
   if (loss && loss->share() <= kMostUnaskedLoss) co_return {};
   const std::string action =
@@ -63,13 +52,13 @@ Task<Result<>> CheckReplaceable(Cluster& cluster, BackupFolder& folder, const Ba
                  "destroy the folder's backup of {}, though '{}' has since lost {:.0f}% of its "
                  "family '{}' ({} of {} entries, {} of {}, {} of {} keys). To keep it, use another "
                  "folder",
-                 FormatTime(earlier.image.TimeOfDay()), later.name, 100 * loss->share(),
+                 FormatTime(earlier.TimeOfDay()), later.first().name, 100 * loss->share(),
                  loss->family, loss->lost.entries, loss->held.entries, FormatSize(loss->lost.bytes),
                  FormatSize(loss->held.bytes), loss->lost.keys, loss->held.keys)
            : fmt::format(
                  "destroy the folder's backup of {}, which can't be compared with the new "
                  "one: {}",
-                 FormatTime(earlier.image.TimeOfDay()), loss.error().message);
+                 FormatTime(earlier.TimeOfDay()), loss.error().message);
   co_return GetConsent(ask, action);
 }
 
@@ -80,7 +69,7 @@ class Download {
 
   Task<Result<BackupSummary>> Run(const std::optional<BackupIndex>& earlier,
                                   const AskOperator& ask) {
-    if (earlier) earlier_files_ = engine::Files(earlier->image.manifest);
+    if (earlier) earlier_files_ = earlier->Files();
     NEAP_CO_LET(const BackupIndex index, co_await cluster_.Persevere([&] { return Attempt(); }));
     // The last backup goes only for one that a restore would take.
     NEAP_CO_TRY(CheckRestorable(index));
@@ -93,43 +82,48 @@ class Download {
     // An heir takes the folder over only once it has something to put there.
     if (earlier) NEAP_CO_TRY(co_await folder_.SetOwner(id_));
     NEAP_CO_TRY(co_await folder_.Commit(index));
-    NEAP_CO_TRY(co_await folder_.Prune(engine::Files(index.image.manifest)));
+    NEAP_CO_TRY(co_await folder_.Prune(index.Files()));
     co_return summary_;
   }
 
  private:
   // Each takes a new moment, and keeps the files of earlier attempts that are still part of it.
   Task<Result<BackupIndex>> Attempt() {
-    const Format format = cluster_.runtime().format();
-    NEAP_CO_LET(Exported exported, co_await Export(cluster_, id_));
-    auto& [record, image, channel] = exported;
-    // The settings must be from after the format rose, and the files from before it rises again.
-    if (format < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
-    if (cluster_.runtime().format() != format) co_return NotYet("an upgrade has been finished");
-    std::vector<FileInfo> files;
-    for (const auto& [file, floor] : engine::OldestFirst(image.manifest)) files.push_back(file);
-    summary_.moment = image.TimeOfDay();
-    summary_.files = files.size();
-    summary_.bytes = TotalBytes(files);
-    // The host keeps these files for it until they are due to be purged.
-    chunk_time_ = files::Unhurried(record.settings.interval).copy /
-                  static_cast<std::int64_t>(1 + (summary_.bytes / files::kChunkBytes));
-    {
-      host::Borrower borrower(*channel, image);
-      NEAP_CO_TRY(co_await MakeRoom(files));
-      for (const FileId file : present_) borrower.Have(file);
-      NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
-        return Copy(*channel, borrower, files[i]);
-      }));
-    }
-    channel.reset();
+    NEAP_CO_LET(BackupIndex index, co_await CopyMoment());
+    const std::vector<FileInfo> files = index.Files();
     NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
                                  [&](std::size_t i) { return Recheck(files[i]); }));
     if (!std::ranges::all_of(files,
                              [&](const FileInfo& file) { return sound_.contains(file.id); })) {
       co_return NotYet("replacing damaged files of the last backup");
     }
-    co_return BackupIndex{record.name, record.settings, record.passwords, std::move(image), format};
+    co_return index;
+  }
+
+  // The loans end as it returns.
+  Task<Result<BackupIndex>> CopyMoment() {
+    const Format format = cluster_.runtime().format();
+    NEAP_CO_LET(ExportedPartitions moment, co_await ExportWhole(cluster_, id_));
+    std::vector<Exported>& lenders = moment.partitions;
+    BorrowedFiles borrowed(lenders, [](FileId /*file*/) { return false; });
+    // The settings must be from after the format rose, and the files from before it rises again.
+    if (format < kNewestFormat) NEAP_CO_TRY(co_await cluster_.Connect());
+    if (cluster_.runtime().format() != format) co_return NotYet("an upgrade has been finished");
+    BackupIndex index{.partitioning = moment.partitioning};
+    for (const auto& [record, image, channel] : lenders)
+      index.partitions.push_back(
+          {record.name, WholeSettings(record), record.passwords, image, format});
+    const std::vector<FileInfo>& files = borrowed.files();
+    summary_.moment = index.TimeOfDay();
+    summary_.files = files.size();
+    summary_.bytes = borrowed.size_bytes();
+    NEAP_CO_TRY(co_await MakeRoom(files));
+    for (const FileInfo& file : files) {
+      if (present_.contains(file.id)) borrowed.Return(file.id);
+    }
+    NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce,
+                                 [&](std::size_t i) { return Copy(borrowed, files[i]); }));
+    co_return index;
   }
 
   // Attempts and runs that were cut off have left files, which rewrites may since have replaced.
@@ -142,29 +136,28 @@ class Download {
     co_return {};
   }
 
-  Task<Result<>> Copy(rpc::Channel& channel, host::Borrower& borrower, FileInfo file) {
+  Task<Result<>> Copy(BorrowedFiles& borrowed, FileInfo file) {
     if (present_.contains(file.id)) co_return {};
     const Result<> added = co_await folder_.Add(
-        file, [&](std::uint64_t offset) { return Chunk(borrower, file.id, offset); });
+        file, [&](std::uint64_t offset) { return Chunk(borrowed, file.id, offset); });
     if (!added && added.error().kind == ErrorKind::kSystem) co_return added;
     if (!added) {
-      // If the primary's copy is at fault, this has it repaired.
-      (void)co_await channel.Call(files::DoubtFile{id_, file}, kQuickCall);
+      co_await borrowed.Doubt(file);
       if (added.error().kind == ErrorKind::kNotFound) {
         co_return NotYet("after {} files: one has been purged, or is being repaired",
                          summary_.copied_files);
       }
       co_return NotYet("after {} files: {}", summary_.copied_files, added.error().message);
     }
-    borrower.Have(file.id);
+    borrowed.Return(file.id);
     rotten_.erase(file.id);
     sound_.insert(file.id);
     ++summary_.copied_files;
     co_return {};
   }
 
-  Task<Result<Bytes>> Chunk(host::Borrower& borrower, FileId file, std::uint64_t offset) {
-    NEAP_CO_LET(Bytes chunk, co_await borrower.Read({id_, file, offset, chunk_time_}, kChunkLimit));
+  Task<Result<Bytes>> Chunk(BorrowedFiles& borrowed, FileId file, std::uint64_t offset) {
+    NEAP_CO_LET(Bytes chunk, co_await borrowed.ReadChunk(file, offset));
     summary_.copied_bytes += chunk.size();
     cluster_.Report(fmt::format("copied {} of at most {}", FormatSize(summary_.copied_bytes),
                                 FormatSize(summary_.bytes)));
@@ -190,102 +183,7 @@ class Download {
   std::set<FileId> present_;  // As the attempt began, less the rotten.
   std::set<FileId> rotten_;
   std::set<FileId> sound_;
-  Duration chunk_time_{};
   BackupSummary summary_;
-};
-
-class Upload {
- public:
-  Upload(Cluster& cluster, BackupFolder& folder, host::Image image, RestorePassword& password)
-      : cluster_(cluster),
-        folder_(folder),
-        password_(password),
-        image_(std::move(image)),
-        files_(engine::Files(image_.manifest)),
-        total_bytes_(TotalBytes(files_)) {
-    handlers_.On<files::ReadChunk>(
-        [this](rpc::Channel&, files::ReadChunk request) { return Send(request); });
-  }
-
-  [[nodiscard]] const std::vector<FileInfo>& files() const { return files_; }
-
-  Task<Result<>> Check() {
-    co_return co_await ForEach(files_.size(), kFilesAtOnce, [&](std::size_t i) {
-      cluster_.Report(fmt::format("checking file {} of {}", i + 1, files_.size()));
-      return folder_.Check(files_[i]);
-    });
-  }
-
-  // Succeeds once the data is safe on the database's in-sync replicas.
-  // `asked` is whether old expiries were, if need be.
-  Task<Result<>> Attempt(DbId id, bool asked) {
-    id_ = id;
-    asked_ = asked;
-    NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster_, id));
-    NEAP_CO_TRY(StillThere(view.record));
-    if (!view.record.config.in_sync.empty()) co_return {};
-    if (view.primary() == nullptr) NEAP_CO_TRY(co_await SendToAMember(view));
-    co_return NotYet("{}: {}", view.record.name, Outstanding(view));
-  }
-
- private:
-  Task<Result<Bytes>> Send(files::ReadChunk request) {
-    const std::size_t size_bytes = std::min(request.size_bytes, files::kChunkBytes);
-    NEAP_CO_LET(Bytes chunk, co_await folder_.Read(request.file, request.offset, size_bytes));
-    // A part may be asked for twice.
-    std::uint64_t& reached = sent_[request.file];
-    const std::uint64_t end =
-        chunk.empty() ? reached : std::max(reached, request.offset + chunk.size());
-    sent_bytes_ += end - std::exchange(reached, end);
-    cluster_.Report(
-        fmt::format("sent {} of {}", FormatSize(sent_bytes_), FormatSize(total_bytes_)));
-    // With this it can serve, whatever becomes of the command.
-    if (sent_bytes_ == total_bytes_) NEAP_CO_TRY(co_await password_.Renew(id_));
-    co_return chunk;
-  }
-
-  // To the first whose disk takes it. If that one does not come to lead, the next has a turn.
-  Task<Result<>> SendToAMember(const DatabaseView& view) {
-    constexpr Duration kTurn = 5s;
-    NEAP_CO_TRY(co_await password_.Renew(id_));
-    const host::Import import{id_, image_, asked_ ? id_ : DbId{}};
-    Result<> refused;
-    if (turn_ends_ && cluster_.runtime().Now() >= *turn_ends_) {
-      turn_ends_.reset();
-      ++turns_;
-    }
-    const std::vector<NodeName>& members = view.record.wanted;
-    for (std::size_t i = 0; i < members.size(); ++i) {
-      const NodeName& member = members[(turns_ + i) % members.size()];
-      if (view.Unseen(member)) continue;
-      NEAP_CO_LET(const auto channel, co_await Dial(cluster_, member, &handlers_));
-      sent_.clear();
-      sent_bytes_ = 0;
-      const Result<rpc::Done> taken =
-          co_await WhileAlive(cluster_, member, channel->Call(import, kLongCall));
-      if (taken) {
-        if (!turn_ends_) turn_ends_ = cluster_.runtime().Now() + kTurn;
-        co_return {};
-      }
-      if (taken.error().kind != ErrorKind::kSystem) co_return Failure(taken.error());
-      if (refused) refused = Failure(taken.error());
-    }
-    co_return refused;
-  }
-
-  Cluster& cluster_;
-  BackupFolder& folder_;
-  RestorePassword& password_;
-  host::Image image_;
-  std::vector<FileInfo> files_;
-  std::uint64_t total_bytes_;
-  DbId id_{};
-  bool asked_ = false;
-  std::size_t turns_ = 0;
-  std::optional<Uptime> turn_ends_;
-  std::map<FileId, std::uint64_t> sent_;  // How far into each.
-  std::uint64_t sent_bytes_ = 0;
-  rpc::Handlers handlers_;
 };
 
 // So that purges name the folder, whoever wrote it, and a template's name what is restored from it.
@@ -300,15 +198,156 @@ Task<Result<>> NoteDescent(Cluster& cluster, std::optional<DbId> owner, Database
     NEAP_CO_TRY(co_await cluster.Persevere(
         [&] { return NoteBackup(cluster.catalog().consensus(), others); }));
   }
+  if (note.place.empty()) co_return {};
   co_return co_await cluster.Persevere(
       [&] { return NoteBackup(cluster.catalog().consensus(), note); });
 }
+
+Task<Result<>> CheckFiles(Cluster& cluster, const Restorable& backup) {
+  std::vector<std::pair<archive::Source*, FileInfo>> files;
+  std::map<FileId, archive::Source*> listed;
+  for (std::size_t i = 0; i < backup.files.size(); ++i) {
+    archive::Source* const source = backup.files[i];
+    for (const FileInfo& file : engine::Files(backup.index.partitions[i].image.manifest)) {
+      if (std::exchange(listed[file.id], source) != source) files.emplace_back(source, file);
+    }
+  }
+  co_return co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
+    cluster.Report(fmt::format("checking file {} of {}", i + 1, files.size()));
+    return files[i].first->Check(files[i].second);
+  });
+}
+
+// One run of Restore, once the backup is known to be whole.
+class Restoration {
+ public:
+  Restoration(Cluster& cluster, const Restorable& backup, std::string name,
+              std::optional<std::string> password, AskAboutExpiries ask)
+      : cluster_(cluster),
+        backup_(backup),
+        source_(backup.source.value_or(Fingerprint(backup.index))),
+        given_(std::move(password)),
+        ask_(std::move(ask)),
+        chosen_(cluster, name, given_ ? std::nullopt : backup.owner, given_),
+        draft_{.name = std::move(name), .settings = first().settings, .origin = catalog::Origin{}} {
+  }
+
+  Task<Result<Restored>> Run() {
+    NEAP_CO_LET(draft_.passwords, co_await Today());
+    if (backup_.model) DraftHeir(draft_, *backup_.model);
+    NEAP_CO_LET(original_, co_await RecordOf(cluster_, backup_.owner));
+    if (original_ && original_->dropped && draft_.name == first().name && !backup_.source)
+      draft_.id = MakeHeirId(backup_.index, cluster_.runtime().random());
+    NEAP_CO_TRY(co_await AskAboutOldExpiries());
+    const Instant moment = backup_.index.TimeOfDay();
+    catalog::Backup note{draft_.settings.identity.phase_seed, first().name, backup_.place, moment};
+    NEAP_CO_TRY(co_await CheckFiles(cluster_, backup_));
+    NEAP_CO_TRY(co_await NoteDescent(cluster_, backup_.owner, draft_, std::move(note)));
+    NEAP_CO_LET(Created copy, co_await (backup_.index.partitioning ? CopyAll() : CopyOne()));
+    if (!copy.existed) copy.generated_password = chosen_.generated();
+    co_return Restored{std::move(copy), first().name, moment,
+                       backup_.model ? PasswordFrom::kOriginal : chosen_.from()};
+  }
+
+ private:
+  [[nodiscard]] const archive::Index& first() const { return backup_.index.first(); }
+
+  Task<Result<Passwords>> Today() {
+    if (backup_.model) co_return backup_.model->passwords;
+    co_return co_await chosen_.Today();
+  }
+
+  // Before format 4 the question is left to `upgrade --finish`, which may not wait for the record.
+  Task<Result<>> AskAboutOldExpiries() {
+    asked_ = cluster_.runtime().format() >= Format::kV4;
+    return AskAboutBackup(cluster_, first().format, original_, draft_, ask_);
+  }
+
+  // A finished copy that refuses the operator's password is not what this run asks for.
+  Task<Result<>> CheckSamePassword(const Database& finished) {
+    catalog::PasswordChecker checker(cluster_.runtime());
+    if (!given_ || co_await checker.Accepts(finished.passwords, *given_)) co_return {};
+    co_return Fail(ErrorKind::kInvalid,
+                   "there is already a database named '{}': a whole copy of this backup, with "
+                   "another password. For a fresh one, drop it first",
+                   finished.name);
+  }
+
+  Task<Result<>> Upload(std::size_t number, DbId id) {
+    const archive::Index& index = backup_.index.partitions[number];
+    host::Image image = index.image;
+    // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
+    if (index.format < Format::kV3) image.clock.emplace();
+    UploadTerms terms{.log = backup_.files[number]->log(), .expiries_asked = asked_};
+    // Partitions have no password until they all serve.
+    if (!backup_.index.partitioning)
+      terms.before_serving = [this, id] { return chosen_.Renew(id); };
+    return UploadImage(cluster_, id, std::move(image),
+                       std::bind_front(&archive::Source::Read, backup_.files[number]),
+                       std::move(terms));
+  }
+
+  Task<Result<Created>> CopyOne() {
+    NEAP_CO_LET(Created copy, co_await BeginCopy(cluster_, draft_, source_));
+    if (!asked_ && cluster_.runtime().format() >= Format::kV4)
+      NEAP_CO_TRY(co_await AskAboutOldExpiries());
+    NEAP_CO_TRY(co_await (copy.existed ? CheckSamePassword(copy.record)
+                                       : PassOnAnswers(cluster_, draft_, copy.record)));
+    NEAP_CO_TRY(co_await Upload(0, copy.record.id));
+    const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> {
+      co_return engine::Files(first().image.manifest);
+    };
+    // If it had no data as this began, nobody has used it, though a rewrite may have changed its
+    // files. But if the catalog has forgotten its source, its primary may have had another
+    // backup's.
+    NEAP_CO_LET(const auto noted, co_await cluster_.Persevere(
+                                      [&] { return cluster_.catalog().SourceOf(copy.record.id); }));
+    const bool unused = copy.record.config.in_sync.empty() && noted == source_;
+    NEAP_CO_TRY(co_await FinishCopy(cluster_, copy, unused ? nullptr : FilesOf(files),
+                                    draft_.settings, [this] { return Today(); }));
+    if (copy.resumed && copy.existed && noted != source_) {
+      co_return Fail(
+          ErrorKind::kInvalid,
+          "there is already a database named '{}', whose files are not this backup's. The "
+          "catalog has forgotten which one it came from. Drop it first",
+          copy.record.name);
+    }
+    co_return copy;
+  }
+
+  Task<Result<Created>> CopyAll() {
+    NEAP_CHECK(backup_.index.partitioning);
+    PartitionedCopy all{draft_, source_, *backup_.index.partitioning};
+    for (const archive::Index& one : backup_.index.partitions)
+      all.originals.push_back(one.settings);
+    all.fill = std::bind_front(&Restoration::Upload, this);
+    all.fills_at_once = kUploadsAtOnce;
+    all.today = [this] { return Today(); };
+    NEAP_CO_LET(Created copy, co_await CopyPartitions(cluster_, std::move(all), /*resume=*/true));
+    if (copy.existed && !copy.resumed && !copy.overtaken)
+      NEAP_CO_TRY(co_await CheckSamePassword(copy.record));
+    co_return copy;
+  }
+
+  Cluster& cluster_;
+  const Restorable& backup_;
+  const std::uint64_t source_;
+  const std::optional<std::string> given_;
+  const AskAboutExpiries ask_;
+  RestorePassword chosen_;
+  Database draft_;
+  std::optional<Database> original_;
+  bool asked_ = false;
+};
 
 }  // namespace
 
 Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk& folder,
                                    std::string place, AskOperator ask) {
   NEAP_CO_LET(const Database record, co_await cluster.Find(name));
+  // An unfinished restore must not take over the folder that it has yet to read.
+  if (record.partitioning && !record.partitioning->created)
+    NEAP_CO_TRY(CheckComplete({&record, 1}));
   BackupFolder backup(folder);
   // An index that can't be read may be someone else's file, so it is not overwritten either.
   auto read = co_await backup.ReadIndex();
@@ -328,13 +367,13 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
       co_return Fail(
           ErrorKind::kInvalid,
           "that folder holds the backup of {} database, named '{}', as of {}. Give each its own",
-          owner || earlier->name != name ? "another" : "what may be another", earlier->name,
-          FormatTime(earlier->image.TimeOfDay()));
+          owner || earlier->first().name != name ? "another" : "what may be another",
+          earlier->first().name, FormatTime(earlier->TimeOfDay()));
     }
   }
   // Until the earlier backup has gone, a later date would hide that it has what was deleted since.
   catalog::Backup note{record.settings.identity.phase_seed, name, std::move(place),
-                       earlier ? earlier->image.TimeOfDay() : cluster.runtime().WallTime()};
+                       earlier ? earlier->TimeOfDay() : cluster.runtime().WallTime()};
   const auto store_note = [&] { return NoteBackup(cluster.catalog().consensus(), note); };
   NEAP_CO_TRY(co_await cluster.Persevere(store_note));
   if (!earlier) NEAP_CO_TRY(co_await backup.SetOwner(record.id));
@@ -342,7 +381,8 @@ Task<Result<BackupSummary>> BackUp(Cluster& cluster, std::string name, io::Disk&
   NEAP_CO_LET(const BackupSummary summary, co_await download.Run(earlier, ask));
   note.begun = summary.moment;
   // The backup is made, and purges name its folder, whether or not the catalog still answers.
-  if (earlier) (void)co_await cluster.Persevere(store_note);
+  // This also undoes a --forget that came meanwhile.
+  (void)co_await cluster.Persevere(store_note);
   co_return summary;
 }
 
@@ -354,71 +394,45 @@ Task<Result<Restored>> Restore(Cluster& cluster, std::string name, io::Disk& fol
   if (!index)
     co_return Fail(ErrorKind::kNotFound,
                    "that folder is not a whole backup: its file index is missing");
-  if (index->format > cluster.runtime().format()) {
+  const Result<std::optional<DbId>> owner = co_await FindOwner(cluster, backup, *index);
+  if (!password) NEAP_CO_TRY(owner);
+  std::vector<archive::Source*> files(index->partitions.size(), &backup);
+  Restorable restorable{*std::move(index), std::move(files), owner.value_or(std::nullopt),
+                        std::move(place)};
+  co_return co_await Restore(cluster, std::move(name), std::move(restorable), std::move(password),
+                             std::move(ask));
+}
+
+Task<Result<>> ForgetBackup(Cluster& cluster, std::string name, std::string place) {
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV6, "--forget"));
+  NEAP_CO_LET(const Database record, co_await cluster.FindLatest(name));
+  io::Consensus& consensus = cluster.catalog().consensus();
+  NEAP_CO_LET(auto notes, co_await cluster.Persevere([&] {
+    return catalog::ListBackups(consensus, record.settings.identity.phase_seed);
+  }));
+  std::erase_if(notes, [](const auto& note) { return note.place == catalog::kUnknownPlaces; });
+  const auto note = std::ranges::find(notes, place, &catalog::Backup::place);
+  if (note == notes.end()) {
+    co_return Fail(ErrorKind::kNotFound, "no backup of '{}' is known at {}{}", name, place,
+                   notes.empty() ? "" : ". One is at " + notes.front().place);
+  }
+  note->destroyed = true;
+  co_return co_await cluster.Persevere([&] { return NoteBackup(consensus, *note); });
+}
+
+Task<Result<Restored>> Restore(Cluster& cluster, std::string name, Restorable backup,
+                               std::optional<std::string> password, AskAboutExpiries ask) {
+  NEAP_CHECK(!backup.files.empty() && backup.files.size() == backup.index.partitions.size());
+  const archive::Index& first = backup.index.first();
+  if (first.format > cluster.runtime().format()) {
     NEAP_CO_TRY(
-        RequireFormat(cluster, index->format, "restoring a backup from an upgraded cluster"));
+        RequireFormat(cluster, first.format, "restoring a backup from an upgraded cluster"));
   }
-  NEAP_CO_TRY(CheckRestorable(*index));
-  NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, index->settings.interval,
+  NEAP_CO_TRY(CheckRestorable(backup.index));
+  NEAP_CO_TRY(CheckInterval(cluster.directory().settings().office_hours, first.settings.interval,
                             "the backup's database"));
-  const Result<std::optional<DbId>> found = co_await FindOwner(cluster, backup, *index);
-  if (!password) NEAP_CO_TRY(found);
-  const std::optional<DbId> owner = found.value_or(std::nullopt);
-  RestorePassword chosen(cluster, name, password ? std::nullopt : owner, password);
-  NEAP_CO_LET(const Passwords passwords, co_await chosen.Today());
-  Database draft{.name = std::move(name),
-                 .settings = index->settings,
-                 .passwords = passwords,
-                 .origin = catalog::Origin{}};
-  NEAP_CO_LET(const auto original, co_await RecordOf(cluster, owner));
-  if (original && original->dropped && draft.name == index->name)
-    draft.id = MakeHeirId(*index, cluster.runtime().random());
-  // Before format 4 the question is left to `upgrade --finish`, which may not wait for the record.
-  bool asked = cluster.runtime().format() >= Format::kV4;
-  NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, original, draft, ask));
-  Restored restored{.source = index->name, .moment = index->image.TimeOfDay()};
-  const std::uint64_t source = Fingerprint(*index);
-  catalog::Backup note{draft.settings.identity.phase_seed, index->name, std::move(place),
-                       index->image.TimeOfDay()};
-  // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
-  if (index->format < Format::kV3) index->image.clock.emplace();
-  Upload upload(cluster, backup, std::move(index->image), chosen);
-  NEAP_CO_TRY(co_await upload.Check());
-  NEAP_CO_TRY(co_await NoteDescent(cluster, owner, draft, std::move(note)));
-  NEAP_CO_LET(Created copy, co_await BeginCopy(cluster, draft, source));
-  if (!asked && cluster.runtime().format() >= Format::kV4) {
-    asked = true;
-    NEAP_CO_TRY(co_await AskAboutBackup(cluster, index->format, original, draft, ask));
-  }
-  if (!copy.existed) NEAP_CO_TRY(co_await PassOnAnswers(cluster, draft, copy.record));
-  if (copy.existed && password) {
-    catalog::PasswordChecker checker(cluster.runtime());
-    if (!co_await checker.Accepts(copy.record.passwords, *password)) {
-      co_return Fail(ErrorKind::kInvalid,
-                     "there is already a database named '{}': a whole copy of this backup, with "
-                     "another password. For a fresh one, drop it first",
-                     copy.record.name);
-    }
-  }
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return upload.Attempt(copy.record.id, asked); }));
-  const auto files = [&]() -> Task<Result<std::vector<FileInfo>>> { co_return upload.files(); };
-  // If it had no data as this began, nobody has used it, though a rewrite may have changed its
-  // files. But if the catalog has forgotten its source, its primary may have had another backup's.
-  NEAP_CO_LET(const auto noted, co_await cluster.Persevere(
-                                    [&] { return cluster.catalog().SourceOf(copy.record.id); }));
-  const bool unused = copy.record.config.in_sync.empty() && noted == source;
-  NEAP_CO_TRY(co_await FinishCopy(cluster, copy, unused ? nullptr : FilesOf(files), draft.settings,
-                                  [&] { return chosen.Today(); }));
-  if (copy.resumed && copy.existed && noted != source) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "there is already a database named '{}', whose files are not this backup's. The "
-                   "catalog has forgotten which one it came from. Drop it first",
-                   copy.record.name);
-  }
-  if (!copy.existed) copy.generated_password = chosen.generated();
-  restored.password_from = chosen.from();
-  restored.copy = std::move(copy);
-  co_return restored;
+  Restoration restoration(cluster, backup, std::move(name), std::move(password), std::move(ask));
+  co_return co_await restoration.Run();
 }
 
 }  // namespace neap::admin

@@ -11,6 +11,8 @@ constexpr const char* kIndex = "index";
 constexpr const char* kOwner = "owner";
 constexpr const char* kFiles = "files";
 constexpr std::string_view kMagicAndVersion = "neap backup\n\x01";
+// Only for the index of a database that has partitions.
+constexpr std::string_view kMagicAndVersion2 = "neap backup\n\x02";
 constexpr std::size_t kReadBytes = 4 * kMiB;
 
 struct Sealed {
@@ -56,9 +58,9 @@ class FileSource final : public table::Source {
 };
 
 template <class Record>
-Result<Record> Unseal(std::string_view path, const Bytes& bytes) {
-  if (bytes.view().starts_with(kMagicAndVersion)) {
-    const auto sealed = Decode<Sealed>(bytes.Share(bytes.view().substr(kMagicAndVersion.size())));
+Result<Record> Unseal(std::string_view path, std::string_view header, const Bytes& bytes) {
+  if (bytes.view().starts_with(header)) {
+    const auto sealed = Decode<Sealed>(bytes.Share(bytes.view().substr(header.size())));
     if (!sealed || sealed->checksum != Checksum(sealed->body.view())) {
       return Damaged(path, "does not match its checksum");
     }
@@ -69,19 +71,19 @@ Result<Record> Unseal(std::string_view path, const Bytes& bytes) {
 
 }  // namespace
 
-template <class Record>
-Task<Result<std::optional<Record>>> BackupFolder::ReadSealed(const char* path) {
+Task<Result<std::optional<Bytes>>> BackupFolder::ReadWhole(const char* path) {
   std::string text;
   const Result<> read =
       co_await ReadAll(disk_, path, [&](std::string_view piece) { text += piece; });
   if (!read && read.error().kind == ErrorKind::kNotFound) co_return std::nullopt;
   NEAP_CO_TRY(read);
-  co_return Unseal<Record>(path, Bytes(std::move(text)));
+  co_return Bytes(std::move(text));
 }
 
-Task<Result<>> BackupFolder::WriteSealed(std::string path, std::string record) {
+Task<Result<>> BackupFolder::WriteSealed(std::string path, std::string_view header,
+                                         std::string record) {
   const Bytes body(std::move(record));
-  const Bytes sealed(std::string(kMagicAndVersion) + Encode(Sealed{Checksum(body.view()), body}));
+  const Bytes sealed(std::string(header) + Encode(Sealed{Checksum(body.view()), body}));
   const std::string draft = path + std::string(files::kPartSuffix);
   NEAP_CO_LET(const auto file, co_await disk_.Create(draft));
   NEAP_CO_TRY(co_await file->WriteAndSync(0, sealed, io::Lane::kBulk));
@@ -90,10 +92,24 @@ Task<Result<>> BackupFolder::WriteSealed(std::string path, std::string record) {
 }
 
 Task<Result<std::optional<BackupIndex>>> BackupFolder::ReadIndex() {
-  return ReadSealed<BackupIndex>(kIndex);
+  NEAP_CO_LET(const std::optional<Bytes> bytes, co_await ReadWhole(kIndex));
+  if (!bytes) co_return std::nullopt;
+  BackupIndex index;
+  if (bytes->view().starts_with(kMagicAndVersion2)) {
+    NEAP_CO_LET(index, Unseal<BackupIndex>(kIndex, kMagicAndVersion2, *bytes));
+    if (index.partitions.empty()) co_return Damaged(kIndex, "lists no partition");
+  } else {
+    NEAP_CO_LET(index.partitions.emplace_back(),
+                Unseal<archive::Index>(kIndex, kMagicAndVersion, *bytes));
+  }
+  co_return index;
 }
 
-Task<Result<std::optional<DbId>>> BackupFolder::ReadOwner() { return ReadSealed<DbId>(kOwner); }
+Task<Result<std::optional<DbId>>> BackupFolder::ReadOwner() {
+  NEAP_CO_LET(const std::optional<Bytes> bytes, co_await ReadWhole(kOwner));
+  if (!bytes) co_return std::nullopt;
+  co_return Unseal<DbId>(kOwner, kMagicAndVersion, *bytes);
+}
 
 Task<Result<>> BackupFolder::CheckVacant() {
   const auto in_use = [](std::string_view path) {
@@ -117,7 +133,9 @@ Task<Result<>> BackupFolder::CheckVacant() {
   co_return {};
 }
 
-Task<Result<>> BackupFolder::SetOwner(DbId owner) { return WriteSealed(kOwner, Encode(owner)); }
+Task<Result<>> BackupFolder::SetOwner(DbId owner) {
+  return WriteSealed(kOwner, kMagicAndVersion, Encode(owner));
+}
 
 Task<Result<>> BackupFolder::Check(FileInfo file) {
   RunningChecksum checksum;
@@ -172,7 +190,8 @@ Task<Result<>> BackupFolder::Add(FileInfo file, ReadChunk read_chunk) {
 
 Task<Result<>> BackupFolder::Commit(const BackupIndex& index) {
   NEAP_CO_TRY(co_await Prepare());  // Which syncs the files' names.
-  co_return co_await WriteSealed(kIndex, Encode(index));
+  co_return co_await WriteSealed(kIndex, index.partitioning ? kMagicAndVersion2 : kMagicAndVersion,
+                                 Encoded(index));
 }
 
 Task<Result<>> BackupFolder::Prune(std::vector<FileInfo> kept) {

@@ -6,25 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "admin/backup_index.h"
+#include "archive/source.h"
 #include "host/api.h"
 #include "io/disk.h"
 #include "table/source.h"
 
 namespace neap::admin {
 
-struct BackupIndex {
-  static constexpr std::size_t kFieldsInV1 = 4;
-
-  std::string name;
-  engine::Settings settings;
-  std::vector<catalog::PasswordHash> passwords;
-  host::Image image;
-  Format format = Format::kV1;  // Its cluster's, so the newest that its files may be in.
-};
-
 // Files are added first and the index is replaced last, so the folder always holds one whole
 // backup: the old or the new. Errors name the file.
-class BackupFolder {
+class BackupFolder final : public archive::Source {
  public:
   using ReadChunk = std::function<Task<Result<Bytes>>(std::uint64_t offset)>;
 
@@ -34,9 +26,8 @@ class BackupFolder {
   Task<Result<std::optional<BackupIndex>>> ReadIndex();
   // The database whose backup it is. Absent if version 0.1 wrote it.
   Task<Result<std::optional<DbId>>> ReadOwner();
-  // Reads all of the file. kDamaged if it is missing or wrong.
-  Task<Result<>> Check(FileInfo file);
-  Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size);
+  Task<Result<>> Check(FileInfo file) override;
+  Task<Result<Bytes>> Read(FileId file, std::uint64_t offset, std::size_t size) override;
   // kDamaged if it is missing.
   Task<Result<std::shared_ptr<table::Source>>> Open(FileInfo file);
 
@@ -55,9 +46,9 @@ class BackupFolder {
   Task<Result<>> Prune(std::vector<FileInfo> kept);
 
  private:
-  template <class Record>
-  Task<Result<std::optional<Record>>> ReadSealed(const char* path);
-  Task<Result<>> WriteSealed(std::string path, std::string record);
+  // Absent if there is no such file.
+  Task<Result<std::optional<Bytes>>> ReadWhole(const char* path);
+  Task<Result<>> WriteSealed(std::string path, std::string_view header, std::string record);
 
   io::Disk& disk_;
 };

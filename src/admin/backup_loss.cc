@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "admin/exporting.h"
 #include "base/codec.h"
 #include "collections/stored_members.h"
 #include "engine/members.h"
@@ -18,13 +19,6 @@ constexpr std::uint64_t kEntriesPerReport = 4096;
 
 using collections::Type;
 using Runs = std::vector<std::shared_ptr<table::Run>>;
-
-// Its own time is the log's, which runs ahead of the keys' once a clock has been set back.
-table::Expiry ExpiredBy(const host::Image& image) {
-  const engine::Manifest& manifest = image.manifest;
-  return std::chrono::floor<table::Expiry::duration>(
-      std::max(image.time - manifest.schedule.setback.offset, manifest.clock.expired_through));
-}
 
 // What the readers of one comparison share.
 struct Reading {
@@ -262,6 +256,32 @@ class Comparison {
   Owners later_owners_;
 };
 
+// Of the keys in those slots, which both partitions have.
+Task<Result<>> AddLosses(Reading& reading, const archive::Index& earlier,
+                         const archive::Index& later, const SlotSet& slots,
+                         std::vector<BackupLoss>& losses) {
+  const engine::Settings& settings = earlier.settings;
+  Comparison comparison;
+  auto loss = losses.begin();
+  for (FamilyIndex family = 0; family < settings.all_families() && loss != losses.end(); ++family) {
+    if (family == settings.hidden_family()) continue;
+    LiveKeys before(reading, earlier.image.manifest, family);
+    LiveKeys after(reading, later.image.manifest, family);
+    NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
+      const bool counts = was != nullptr && slots.Contains(SlotOf(was->key));
+      return counts ? comparison.AddKey(*loss, was, is) : Result<>();
+    }));
+    ++loss;
+  }
+  LiveKeys before(reading, earlier.image.manifest, settings.hidden_family());
+  LiveKeys after(reading, later.image.manifest, later.settings.hidden_family());
+  NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
+    return comparison.AddHidden(was, is);
+  }));
+  comparison.Finish();
+  co_return {};
+}
+
 }  // namespace
 
 double BackupLoss::share() const {
@@ -275,26 +295,25 @@ double BackupLoss::share() const {
 Task<Result<std::vector<BackupLoss>>> MeasureLoss(Cluster& cluster, BackupFolder& folder,
                                                   const BackupIndex& earlier,
                                                   const BackupIndex& later) {
-  Reading reading{cluster, folder, ExpiredBy(later.image)};
-  const engine::Settings& settings = earlier.settings;
+  Instant now{};
+  for (const archive::Index& one : later.partitions) now = std::max(now, ExpiredBy(one.image));
+  Reading reading{cluster, folder, std::chrono::floor<table::Expiry::duration>(now)};
+  const engine::Settings& settings = earlier.first().settings;
   std::vector<BackupLoss> losses;
-  losses.reserve(settings.all_families());  // The comparison refers to them.
-  Comparison comparison;
   for (FamilyIndex family = 0; family < settings.all_families(); ++family) {
-    if (family == settings.hidden_family()) continue;
-    losses.push_back({.family = std::string(settings.FamilyName(family))});
-    LiveKeys before(reading, earlier.image.manifest, family);
-    LiveKeys after(reading, later.image.manifest, family);
-    NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
-      return comparison.AddKey(losses.back(), was, is);
-    }));
+    if (family != settings.hidden_family())
+      losses.push_back({.family = std::string(settings.FamilyName(family))});
   }
-  LiveKeys before(reading, earlier.image.manifest, settings.hidden_family());
-  LiveKeys after(reading, later.image.manifest, later.settings.hidden_family());
-  NEAP_CO_TRY(co_await Merge(before, after, [&](const auto* was, const auto* is) {
-    return comparison.AddHidden(was, is);
-  }));
-  comparison.Finish();
+  // Partitions may have split in between.
+  for (std::size_t before = 0; before < earlier.partitions.size(); ++before) {
+    const SlotSet had = earlier.SlotsOf(before);
+    for (std::size_t after = 0; after < later.partitions.size(); ++after) {
+      const SlotSet common = had.Without(had.Without(later.SlotsOf(after)));
+      if (common.ranges.empty()) continue;
+      NEAP_CO_TRY(co_await AddLosses(reading, earlier.partitions[before], later.partitions[after],
+                                     common, losses));
+    }
+  }
   co_return losses;
 }
 

@@ -9,9 +9,6 @@
 
 namespace neap::admin {
 
-// Tells this backup from all others.
-[[nodiscard]] std::uint64_t Fingerprint(const BackupIndex& index);
-
 // The one that the folder names. Version 0.1 named none, so then it is this cluster's database that
 // the backup was made from, if that can be proved.
 Task<Result<std::optional<DbId>>> FindOwner(Cluster& cluster, BackupFolder& folder,

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "catalog/layout.h"
 #include "catalog/old_format.h"
+#include "catalog/partitions.h"
 #include "control/lookout.h"
 
 namespace neap::admin {
@@ -98,6 +99,12 @@ Result<catalog::Node> Cluster::FindHost(const NodeName& name) const {
 }
 
 Task<Result<catalog::Database>> Cluster::FindLatest(std::string name) {
+  if (catalog::NumberInName(name)) {
+    co_return Fail(
+        ErrorKind::kNotFound,
+        "there is no database named '{}'. This command takes a whole database, not a partition",
+        name);
+  }
   Result<catalog::Database> found = co_await Persevere([&] { return catalog_.FindLatest(name); });
   if (found || found.error().kind != ErrorKind::kNotFound) co_return found;
   co_return NoSuchDatabase(co_await SurveyFleet(*this), name);

@@ -129,6 +129,7 @@ class Cluster {
   }
 
   // The catalog's calls, with perseverance. Before a name is called unknown, the hosts are asked.
+  // Of a partitioned database these find only the first partition: see admin/partitions.h.
   Task<Result<catalog::Database>> FindLatest(std::string name);
   Task<Result<catalog::Database>> Find(std::string name);
   Task<Result<catalog::Database>> Update(DbId id,

@@ -5,8 +5,11 @@
 #include <tuple>
 
 #include "admin/admitter.h"
+#include "admin/cloning_partitions.h"
+#include "admin/creating_partitions.h"
 #include "admin/exporting.h"
 #include "admin/office_hours.h"
+#include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "catalog/inherited_ttls.h"
 #include "catalog/password.h"
@@ -102,7 +105,14 @@ class Creation {
 
   Task<Result<>> Run() {
     NEAP_CO_TRY(co_await Prepare());
+    if (request_.partitions) {
+      NEAP_CO_TRY(CheckPartitions(*request_.partitions));
+      NEAP_CO_LET(Password password, NextPassword());
+      co_return co_await CreatePartitioned(cluster_, request_, Draft(request_.names.front()),
+                                           std::move(password), created_);
+    }
     NEAP_CO_TRY(co_await admitter_.Load(request_.names));
+    if (partitioned_template_) co_return co_await AddFromPartitions(*partitioned_template_);
     for (const std::string& name : request_.names) {
       const Database* existing = admitter_.Existing(name);
       if (existing != nullptr && !request_.if_not_exists && !IsUnfinished(*existing, Draft(name))) {
@@ -135,6 +145,7 @@ class Creation {
     model_.settings.families = request_.families;
     if (request_.from) {
       NEAP_CO_LET(const Database source, co_await cluster_.Find(*request_.from));
+      if (source.partition) partitioned_template_ = source.id;
       model_ = {.settings = source.settings, .origin = catalog::Origin{source.id}};
       model_.templates = source.templates;
       model_.templates.push_back(source.settings.identity.phase_seed);
@@ -146,6 +157,18 @@ class Creation {
     NEAP_CO_TRY(Apply(request_.settings, model_.settings));
     co_return CheckInterval(cluster_.directory().settings().office_hours, model_.settings.interval,
                             "a new database");
+  }
+
+  [[nodiscard]] Result<> CheckPartitions(std::uint32_t count) const {
+    if (count == 0 || count > catalog::kMostPartitions) {
+      return Fail(ErrorKind::kInvalid, "a database may have from 1 to {} partitions, not {}",
+                  catalog::kMostPartitions, count);
+    }
+    if (request_.names.size() > 1 || request_.from) {
+      return Fail(ErrorKind::kInvalid,
+                  "a database with partitions is created by itself, and with no template");
+    }
+    return RequireFormat(cluster_, Format::kV6, "a database with partitions");
   }
 
   [[nodiscard]] Database Draft(const std::string& name) const {
@@ -185,21 +208,44 @@ class Creation {
     co_return {};
   }
 
+  Task<Result<>> AddFromPartitions(DbId source) {
+    std::vector<std::string> to_make;
+    for (const std::string& name : request_.names) {
+      const Database* const existing = admitter_.Existing(name);
+      if (existing == nullptr || (existing->partitioning && !existing->partitioning->created)) {
+        to_make.push_back(name);
+        continue;
+      }
+      if (!request_.if_not_exists) co_return Taken(name);
+      created_.push_back({.record = *existing, .existed = true});
+      NEAP_CO_TRY(co_await Await(created_.back()));
+    }
+    for (const std::string& name : to_make) {
+      NEAP_CO_LET(Password password, NextPassword());
+      NEAP_CO_LET(Created one, co_await CreateFromPartitions(
+                                   cluster_, source, name, std::move(password), request_.settings));
+      if (one.existed && !request_.if_not_exists) co_return Taken(name);
+      created_.push_back(std::move(one));
+    }
+    co_return {};
+  }
+
   Task<Result<>> Await(Created& one) {
     if (!one.existed && one.record.origin && one.record.origin == model_.origin) {
       // The run that was cut off may never have told anyone the password that it generated.
       NEAP_CO_LET(Password password, one.resumed ? NextPassword() : Password{});
       const auto original = [this] { return FilesNow(cluster_, *model_.origin->source); };
       const Passwords hashes = one.resumed ? Passwords{password.hash} : one.record.passwords;
-      const auto chosen = [&]() -> Task<Result<Passwords>> { co_return hashes; };
       const Result<> finished =
-          co_await FinishCopy(cluster_, one, original, model_.settings, chosen);
+          co_await FinishCopy(cluster_, one, original, model_.settings, Always(hashes));
       if (one.existed) {
         one.generated_password.clear();
       } else if (one.resumed && one.record.passwords == hashes) {
         one.generated_password = std::move(password.generated);
       }
       NEAP_CO_TRY(finished);
+    } else if (one.record.partitioning) {
+      NEAP_CO_TRY(co_await AwaitPartitions(cluster_, one.record));
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }
@@ -212,6 +258,7 @@ class Creation {
   std::vector<Created>& created_;
   Admitter admitter_;
   Database model_;
+  std::optional<DbId> partitioned_template_;
   std::optional<Password> chosen_;
   std::size_t serving_ = 0;
 };
@@ -241,8 +288,11 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
                  .settings = original.settings,
                  .passwords = original.passwords,
                  .origin = catalog::Origin{original.id},
-                 .templates = original.templates};
+                 .templates = original.templates,
+                 .archiving = {original.archiving.state}};
   NEAP_CO_LET(const double band, co_await BandOfClone(cluster, original));
+  if (original.partition)
+    co_return co_await ClonePartitions(cluster, original.id, std::move(draft), band);
   draft.settings.identity = schedule::IdentityOfClone(original.settings.identity, draft.name, band);
   NEAP_CO_LET(Created clone, co_await BeginCopy(cluster, std::move(draft),
                                                 static_cast<std::uint64_t>(original.id)));
@@ -250,13 +300,7 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
     return cluster.catalog().NoteClone(original.settings.identity.phase_seed, clone.record.id);
   }));
   const auto files = [&] { return FilesNow(cluster, original.id); };
-  const auto today = [&]() -> Task<Result<Passwords>> {
-    NEAP_CO_LET(const Database now,
-                co_await cluster.Persevere([&] { return cluster.catalog().Get(original.id); }));
-    if (!now.dropped) co_return now.passwords;
-    const auto last = catalog::LatestPassword(now.passwords);
-    co_return last ? Passwords{*last} : original.passwords;
-  };
+  const auto today = [&] { return PasswordsToday(cluster, original); };
   NEAP_CO_TRY(co_await FinishCopy(cluster, clone, files, original.settings, today));
   co_return clone;
 }
@@ -307,6 +351,20 @@ Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
   copy.overtaken = copy.existed && !copy.resumed;
   if (!rekeyed) co_return {};
   co_return co_await AwaitHeard(cluster, copy.record);
+}
+
+PasswordsOf Always(Passwords passwords) {
+  return [passwords = std::move(passwords)] {
+    return [](Passwords same) -> Task<Result<Passwords>> { co_return same; }(passwords);
+  };
+}
+
+Task<Result<Passwords>> PasswordsToday(Cluster& cluster, Database original) {
+  NEAP_CO_LET(const Database now,
+              co_await cluster.Persevere([&] { return cluster.catalog().Get(original.id); }));
+  if (!now.dropped) co_return now.passwords;
+  const auto last = catalog::LatestPassword(now.passwords);
+  co_return last ? Passwords{*last} : original.passwords;
 }
 
 Result<> EndCopying(Database& record) {

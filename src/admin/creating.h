@@ -23,6 +23,10 @@ struct CreateRequest {
   std::optional<std::string> password;  // Otherwise each gets a generated one.
   SettingsChange settings;
   bool if_not_exists = false;
+  std::optional<std::uint32_t> partitions;  // It then takes one name, and no template.
+  // These two need `partitions`. See catalog::Partitioning.
+  bool automatic = false;
+  std::optional<std::uint64_t> partition_bytes;
 };
 
 // Fails if no cluster could grant it.
@@ -57,6 +61,9 @@ using Passwords = std::vector<catalog::PasswordHash>;
 using PasswordsOf = std::function<Task<Result<Passwords>>()>;
 Task<Result<>> FinishCopy(Cluster& cluster, Created& copy, FilesOf original,
                           const engine::Settings& settings, PasswordsOf today);
+[[nodiscard]] PasswordsOf Always(Passwords passwords);
+// For a clone of that database. If it has been dropped since, this is its last password.
+Task<Result<Passwords>> PasswordsToday(Cluster& cluster, catalog::Database original);
 // Marks it as finished, if it is a copy. kUnavailable until it has its data.
 [[nodiscard]] Result<> EndCopying(catalog::Database& record);
 

@@ -71,9 +71,10 @@ std::size_t DatabaseView::LiveCopies() const {
 }
 
 std::uint64_t DatabaseView::Bytes() const {
-  if (primary() != nullptr) return primary()->bytes;
+  if (primary() != nullptr) return primary()->bytes - primary()->foreign_bytes;
   std::uint64_t most = 0;
-  for (const auto& [host, replica] : replicas) most = std::max(most, replica.bytes);
+  for (const auto& [host, replica] : replicas)
+    most = std::max(most, replica.bytes - replica.foreign_bytes);
   return most;
 }
 

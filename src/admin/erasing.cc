@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/archiving.h"
 #include "admin/clocks.h"
 #include "admin/missed_orders.h"
 #include "admin/proof.h"
@@ -9,8 +10,11 @@
 #include "admin/storing.h"
 #include "admin/unread.h"
 #include "admin/waiting.h"
-#include "catalog/password.h"
+#include "admin/whole_view.h"
+#include "catalog/replacing.h"
+#include "control/partition_keeper.h"
 #include "purge/holders.h"
+#include "purge/kept_by_import.h"
 
 namespace neap::admin {
 namespace {
@@ -146,6 +150,69 @@ Task<Result<DatabaseView>> AwaitPurged(Cluster& cluster, DbId id, Target& target
   co_return co_await cluster.Persevere(check, [&] { return stage; });
 }
 
+struct Requested {
+  Uptime began;
+  Target target;
+  Database stored;
+};
+
+// For one partition. It looks nowhere else.
+Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait) {
+  Purge purge;
+  Target& target = request.target;
+  const Instant first = target.time;
+  if (wait) {
+    NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, request.stored.id, target));
+    purge.reached = true;
+  } else {
+    purge.view = co_await View(cluster, request.stored);
+    target.Follow(purge.view);
+    if (!request.stored.dropped && !CheckStored(purge.view, request.stored.version))
+      NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(request.stored)));
+    purge.reached = Purged(purge.view, target.time);
+    purge.view = co_await Prove(cluster, std::move(purge.view));
+    purge.reached = purge.reached && Purged(purge.view, target.time);
+  }
+  purge.target = target.time;
+  const purge::Account account = purge.view.Account();
+  const Instant start = account.now() - (cluster.runtime().Now() - request.began);
+  purge.requested = account.TooLate(first) ? std::min(start, first) : first;
+  co_return purge;
+}
+
+// A child that appears meanwhile may have begun from its parent's files before they were purged.
+Task<Result<std::vector<Purge>>> PurgeEach(Cluster& cluster, Partitions found, bool wait) {
+  std::map<DbId, Requested> requests;
+  for (;;) {
+    // All are asked before any is waited for.
+    NEAP_CO_TRY(co_await ForEachPartition(found.size(), [&](std::size_t i) -> Task<Result<>> {
+      if (requests.contains(found[i].id)) co_return {};
+      Requested& request = requests[found[i].id] = {cluster.runtime().Now()};
+      NEAP_CO_LET(request.stored, co_await Request(cluster, found[i].id, request.target));
+      co_return {};
+    }));
+    if (!std::ranges::all_of(found, &Database::dropped)) NEAP_CO_TRY(CheckComplete(found));
+    std::vector<Purge> each(found.size());
+    WholeView whole;
+    NEAP_CO_TRY(co_await ForEachPartition(found.size(), [&](std::size_t i) -> Task<Result<>> {
+      NEAP_CO_LET(each[i], co_await FollowRequest(cluster, requests.at(found[i].id), wait));
+      co_return {};
+    }));
+    for (const Purge& one : each) whole.partitions.push_back(&one.view);
+    if (!whole.partitioned() || PartitionNumber(found.front()) > 0) co_return each;
+
+    NEAP_CO_LET(Partitions now, co_await Spread(cluster, whole.front().record));
+    if (now.size() == found.size() && !whole.SplitSince()) co_return each;
+    if (now.size() == found.size()) {
+      co_return Fail(ErrorKind::kInvalid,
+                     "'{}' is incomplete: a partition that was split off it can't be found. Bring "
+                     "back every host, and run `neap catalog rebuild`",
+                     whole.name());
+    }
+    found = std::move(now);
+  }
+}
+
 Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
   co_return co_await cluster.Persevere([&] { return cluster.catalog().List(); });
 }
@@ -153,26 +220,94 @@ Task<Result<std::vector<Database>>> ListAll(Cluster& cluster) {
 Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
   NEAP_CO_LET(const std::vector<Database> all, co_await ListAll(cluster));
   for (const Database& other : all) {
-    if (!other.dropped || other.name != name) continue;
+    if (!other.dropped || catalog::WholeName(other.name) != name) continue;
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckNamesakeErased(cluster, other.id); }));
   }
   co_return {};
 }
 
+// The copy of a rewind has the database's data, and may be about to take its name.
+Task<Result<>> DropReplacement(Cluster& cluster, const Database& dropped) {
+  const std::optional<DbId> heir = dropped.archiving.replaced_by;
+  const Result<Database> found = co_await cluster.Persevere([&] {
+    return heir ? cluster.catalog().Get(*heir)
+                : cluster.catalog().FindLatest(catalog::NameOfReplacement(dropped.id));
+  });
+  if (!found && found.error().kind == ErrorKind::kNotFound) co_return {};
+  NEAP_CO_TRY(found);
+  if (!heir && found->archiving.replaces != dropped.id) co_return {};
+  NEAP_CO_LET(
+      const Database copy, co_await cluster.Update(found->id, [&](Database& record) -> Result<> {
+        if (record.archiving.replaces != dropped.id) {
+          return Fail(ErrorKind::kInvalid,
+                      "'{}' was rewound meanwhile, and has not been dropped. Run this again",
+                      dropped.name);
+        }
+        control::MarkDropped(record, cluster.runtime().WallTime());
+        return {};
+      }));
+  NEAP_CO_TRY(co_await DropPartitions(cluster, Partitions(1, copy)));
+  co_return {};
+}
+
+Task<Result<>> FillElsewhere(Cluster& cluster, Purge& purge) {
+  NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.Records()));
+  if (purge.began_in_import) purge.elsewhere.Add({.unknown = {std::string(purge::kKeptByImport)}});
+  co_return {};
+}
+
 }  // namespace
 
+WholeView Purge::Whole() const {
+  WholeView whole{{&view}};
+  for (const auto& [its_target, other] : others) whole.partitions.push_back(&other);
+  return whole;
+}
+
+Partitions Purge::Records() const {
+  Partitions records{view.record};
+  for (const auto& [its_target, other] : others) records.push_back(other.record);
+  return records;
+}
+
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
-  NEAP_CO_TRY(co_await cluster.Update(id, [&](Database& record) -> Result<> {
-    const Database before = record;
-    record.dropped = true;
-    catalog::EndPasswords(record.passwords);
-    purge::NoteDepartures(before, record, cluster.runtime().WallTime());
+  std::optional<Instant> archived_until;  // Failing this, the controller dates it.
+  if (cluster.directory().settings().archive) {
+    if (const Result<Instant> now = co_await CommonTime(cluster)) archived_until = *now;
+  }
+  const auto drop = [&](Database& record) -> Result<> {
+    if (!record.archiving.state.off_since) record.archiving.state.off_since = archived_until;
+    control::MarkDropped(record, cluster.runtime().WallTime());
     return {};
-  }));
+  };
+  NEAP_CO_LET(const Database dropped, co_await cluster.Update(id, drop));
+  if (cluster.directory().settings().archive && PartitionNumber(dropped) == 0)
+    NEAP_CO_TRY(co_await DropReplacement(cluster, dropped));
   NEAP_CO_LET(DatabaseView view,
               co_await cluster.Persevere([&] { return CheckDropped(cluster, id); }));
   NEAP_CO_TRY(co_await NoteIfMissed(cluster, view.record));
   co_return view;
+}
+
+Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions) {
+  if (!partitions.front().dropped) co_await ArchiveLastWrites(cluster, partitions.front().id);
+  if (partitions.front().partitioning) {
+    NEAP_CO_LET(Database first,
+                co_await cluster.Update(partitions.front().id, [&](Database& record) {
+                  control::MarkDropped(record, cluster.runtime().WallTime());
+                  return Result<>();
+                }));
+    NEAP_CO_LET(partitions, co_await Spread(cluster, std::move(first)));
+  }
+  std::vector<DatabaseView> views(partitions.size());
+  NEAP_CO_TRY(co_await ForEachPartition(views.size(), [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_LET(views[i], co_await DropDatabase(cluster, partitions[i].id));
+    co_return {};
+  }));
+  // It may have been given partitions since it was found, but gets none once it is dropped.
+  if (views.front().record.partitioning && !partitions.front().partitioning)
+    co_return co_await DropPartitions(cluster, Partitions(1, views.front().record));
+  co_return views;
 }
 
 Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {
@@ -180,43 +315,60 @@ Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id) {
 }
 
 Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, const Database& record) {
+  return LookElsewhere(cluster, Partitions{record});
+}
+
+Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, Partitions partitions) {
   NEAP_CO_LET(const Survey survey,
               co_await cluster.Persevere([&] { return SurveyCatalog(cluster); }));
   NEAP_CO_LET(purge::Kinship kinship,
               co_await cluster.Persevere([&] { return TraceKinship(cluster, survey); }));
-  if (survey.hosts.empty()) co_await AskFormerHolders(cluster, record, kinship);
-  co_return kinship.Of(record, SIZE_MAX);
+  if (survey.hosts.empty()) co_await AskFormerHolders(cluster, partitions, kinship);
+  co_await AddArchived(cluster, survey, kinship, &partitions.front());
+  purge::Elsewhere elsewhere = kinship.Of(partitions.front(), SIZE_MAX);
+  for (const Database& other : std::span(partitions).subspan(1))
+    elsewhere.Add(kinship.Of(other, SIZE_MAX));
+  co_return elsewhere;
 }
 
 Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
-  NEAP_CO_LET(const Database found, co_await cluster.FindLatest(std::move(name)));
-  Purge purge;
-  const Uptime began = cluster.runtime().Now();
-  Target target;
-  NEAP_CO_LET(Database stored, co_await Request(cluster, found.id, target));
-  const Instant first = target.time;
-  if (wait) {
-    NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, found.id, target));
-    purge.reached = true;
-  } else {
-    purge.view = co_await View(cluster, stored);
-    target.Follow(purge.view);
-    if (!stored.dropped && !CheckStored(purge.view, stored.version))
-      NEAP_CO_TRY(co_await AwaitStored(cluster, std::move(stored)));
-    purge.reached = Purged(purge.view, target.time);
-    purge.view = co_await Prove(cluster, std::move(purge.view));
-    purge.reached = purge.reached && Purged(purge.view, target.time);
+  NEAP_CO_LET(Partitions found, co_await FindLatestPartitions(cluster, name));
+  // Its drop may have been cut off.
+  if (found.front().partitioning && found.front().dropped) {
+    NEAP_CO_LET(found, co_await Spread(cluster, found.front()));
   }
-  purge.target = target.time;
-  const purge::Account account = purge.view.Account();
-  const Instant start = account.now() - (cluster.runtime().Now() - began);
-  purge.requested = account.TooLate(first) ? std::min(start, first) : first;
-  NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
+  const bool importing = found.front().live_import.has_value();
+  NEAP_CO_LET(std::vector<Purge> each, co_await PurgeEach(cluster, std::move(found), wait));
+  Purge purge = std::move(each.front());
+  purge.began_in_import = importing;
+  for (Purge& other : std::span(each).subspan(1)) {
+    purge.requested = std::min(purge.requested, other.requested);
+    purge.reached = purge.reached && other.reached;
+    purge.others.emplace_back(other.target, std::move(other.view));
+  }
+  NEAP_CO_TRY(co_await FillElsewhere(cluster, purge));
   if (wait && !purge.elsewhere.namesake_hosts.empty()) {
-    NEAP_CO_TRY(co_await AwaitNamesakes(cluster, found.name));
-    NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.view.record));
+    NEAP_CO_TRY(co_await AwaitNamesakes(cluster, name));
+    NEAP_CO_TRY(co_await FillElsewhere(cluster, purge));
   }
   co_return purge;
+}
+
+Task<Result<>> PurgeArchive(Cluster& cluster, Purge& purge) {
+  const Database& record = purge.view.record;
+  std::map<DbId, Instant> targets{{record.id, purge.target}};
+  for (const auto& [target, other] : purge.others) targets[other.record.id] = target;
+  const Partitions all = purge.Records();
+  NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) {
+    return EraseFromArchive(cluster, all[i].id, targets[all[i].id]);
+  }));
+  NEAP_CO_TRY(co_await EraseDroppedFromArchive(cluster, record.name));
+  NEAP_CO_TRY(co_await FillElsewhere(cluster, purge));
+  std::erase_if(purge.elsewhere.archived, [&](const purge::Archived& archived) {
+    return targets.contains(archived.id) && !record.dropped &&
+           archived.bound.through >= targets[archived.id];
+  });
+  co_return {};
 }
 
 }  // namespace neap::admin

@@ -21,5 +21,10 @@ struct Exported {
 // One attempt. The image has every write that was acknowledged before the call, and the record has
 // the families of the image's moment.
 Task<Result<Exported>> Export(Cluster& cluster, DbId id);
+// `before` is its record, as just read.
+Task<Result<Exported>> Export(Cluster& cluster, catalog::Database before);
+
+// Keys that end by then had expired at the image's moment.
+[[nodiscard]] Instant ExpiredBy(const host::Image& image);
 
 }  // namespace neap::admin

@@ -1,7 +1,7 @@
 // admin/lost_folders.h: data folders that hosts left behind while the catalog was lost.
 //
-// A host that starts without its folder has the records list that (host/roll_call.h). In a lost
-// catalog it finds neither the folder's id nor any record, so the rebuild does it.
+// A host that starts without its folder has the records list that (host/custody/roll_call.h). In a
+// lost catalog it finds neither the folder's id nor any record, so the rebuild does it.
 #pragma once
 
 #include <map>

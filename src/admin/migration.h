@@ -2,7 +2,7 @@
 //
 // Only the catalog changes, and its format last of all, so a migration that is cut off can be run
 // again and no node starts meanwhile. Each host raises its own folders when it next starts, however
-// much later that is: see host/old_folder.h.
+// much later that is: see host/custody/old_folder.h.
 #pragma once
 
 #include <functional>

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "admin/catalog_loss.h"
+#include "admin/partitions.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"
@@ -241,7 +242,13 @@ std::size_t CountZones(Cluster& cluster, const std::vector<NodeName>& hosts) {
 }  // namespace
 
 Task<Result<Database>> MoveDatabase(Cluster& cluster, std::string name, NodeName host) {
-  NEAP_CO_LET(const Database found, co_await cluster.Find(std::move(name)));
+  NEAP_CO_LET(const Partitions named, co_await FindPartitions(cluster, name));
+  const Database& found = named.front();
+  if (named.size() > 1) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "'{}' has {} partitions, each with a primary of its own. Name one, as in '{}'",
+                   name, named.size(), catalog::PartitionName(name, PartitionNumber(found)));
+  }
   NEAP_CO_TRY(CheckOpen(cluster, host));
   if (found.wanted.front() != host) NEAP_CO_TRY(co_await CheckUp(cluster, host));
   if (!IsMember(found, host)) NEAP_CO_TRY(co_await CheckFits(cluster, found, host));

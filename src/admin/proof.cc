@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/partitions.h"
 #include "admin/unread.h"
 #include "purge/holders.h"
 
@@ -95,7 +96,7 @@ Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
   DatabaseView second = co_await View(cluster, first.record);
   second.in_catalog = first.in_catalog;
   bool listed = false;
-  if (second.away.empty()) co_await AskFormerHolders(cluster, second.record, folders);
+  if (second.away.empty()) co_await AskFormerHolders(cluster, {&second.record, 1}, folders);
   if (second.in_catalog && MayHaveFormerHolders(second.record)) {
     listed = (co_await io::WithTimeout(cluster.runtime(), kQuickCall, ListUnread(cluster, folders)))
                  .has_value();
@@ -103,6 +104,14 @@ Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
   Conclude(first, second, folders, listed);
   (void)co_await Note(cluster, second);
   co_return second;
+}
+
+Task<std::vector<DatabaseView>> Prove(Cluster& cluster, std::vector<DatabaseView> first) {
+  (void)co_await ForEachPartition(first.size(), [&](std::size_t i) -> Task<Result<>> {
+    first[i] = co_await Prove(cluster, std::move(first[i]));
+    co_return {};
+  });
+  co_return first;
 }
 
 Task<Survey> Prove(Cluster& cluster, Survey first) {

@@ -18,6 +18,8 @@ namespace neap::admin {
 
 // The view is the first round. Returns the second, with its figure or `why_unknown`.
 Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first);
+// The same for a database's partitions. Files pass between them too, so give it all at once.
+Task<std::vector<DatabaseView>> Prove(Cluster& cluster, std::vector<DatabaseView> first);
 // The same for every database of a survey of the fleet.
 Task<Survey> Prove(Cluster& cluster, Survey first);
 

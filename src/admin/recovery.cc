@@ -12,6 +12,7 @@
 #include "admin/unread.h"
 #include "admin/unseen_service.h"
 #include "catalog/overruling.h"
+#include "catalog/partitions.h"
 
 namespace neap::admin {
 namespace {
@@ -24,6 +25,25 @@ using Remedy = Rebuilt::Frozen::Remedy;
 constexpr std::size_t kAtOnce = 64;
 constexpr int kTries = 3;
 constexpr const char* kNameTaken = "another database has its name";
+
+// Partitions that need the same remedy are told of once, with the reason of the first.
+std::vector<Rebuilt::Frozen> ByWholeName(std::vector<Rebuilt::Frozen> records) {
+  std::vector<Rebuilt::Frozen> wholes;
+  std::set<std::pair<std::string, Remedy>> told;
+  for (Rebuilt::Frozen& frozen : records) {
+    const std::optional<std::uint32_t> number = catalog::NumberInName(frozen.name);
+    frozen.name.resize(catalog::WholeName(frozen.name).size());
+    if (!told.emplace(frozen.name, frozen.remedy).second && number) continue;
+    if (number) frozen.why = fmt::format("partition {}: {}", *number, frozen.why);
+    wholes.push_back(std::move(frozen));
+  }
+  return wholes;
+}
+
+// A database's name stands for all of its partitions.
+bool Covers(const std::string& name, const Database& record) {
+  return name == record.name || name == catalog::WholeName(record.name);
+}
 
 // The host is asked first, so a catalog that was never wound back is at least as new.
 Task<Result<>> CheckNotOlderThan(Cluster& cluster, const HostView& host) {
@@ -98,7 +118,8 @@ class Rebuild {
     }
     const Strays strays(survey_);
     for (const std::string& name : consent_.revive) {
-      if (strays.Named(name).empty()) co_return NoSuchDatabase(survey_, name);
+      const auto named = [&](const DatabaseView& view) { return Covers(name, view.record); };
+      if (std::ranges::none_of(survey_.databases, named)) co_return NoSuchDatabase(survey_, name);
     }
     for (std::size_t next = 0; next < survey_.databases.size();) {
       const auto namesakes = strays.Named(survey_.databases[next].record.name);
@@ -138,6 +159,9 @@ class Rebuild {
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckThawed(); }));
+    rebuilt_.databases = put_back_.size();
+    rebuilt_.present = present_.size();
+    rebuilt_.frozen = ByWholeName(std::move(rebuilt_.frozen));
     co_return std::move(rebuilt_);
   }
 
@@ -171,7 +195,9 @@ class Rebuild {
     for (const NodeName& host : WithoutDirectory()) {
       if (accept_loss_) {
         losses_.push_back(
-            fmt::format("any setting, drain or removal that only {} had stored is undone", host));
+            fmt::format("any setting, drain or removal that only {} had stored is undone. If that "
+                        "names an archive, nothing erases it any more",
+                        host));
       } else {
         unheard_.push_back(host);
         rebuilt_.without_directory.push_back(host);
@@ -206,7 +232,7 @@ class Rebuild {
     bool taken = false;
     for (const DatabaseView& view : namesakes) {
       if (view.in_catalog) {
-        ++rebuilt_.present;
+        present_.insert(WholeId(view.record));
         taken |= !view.record.dropped;
       } else if (Verdict verdict = strays.Judge(view); verdict.kind == kDropped) {
         lost_.push_back({&view, kDropped});
@@ -226,8 +252,11 @@ class Rebuild {
         continue;
       }
       if (tied && verdict.kind == kWhole) verdict = {kUnheard, kNameTaken};
+      const auto revives = [&record = view->record](const std::string& given) {
+        return Covers(given, record);
+      };
       const bool covered =
-          verdict.kind == kUnheard || std::ranges::count(consent_.revive, name) > 0;
+          verdict.kind == kUnheard || std::ranges::any_of(consent_.revive, revives);
       if (verdict.kind == kWhole || (accept_loss_ && covered)) {
         lost_.push_back({view, verdict.kind});
         if (verdict.kind != kWhole) losses_.push_back(fmt::format("{}: {}", name, verdict.why));
@@ -292,13 +321,16 @@ class Rebuild {
     if (lost.kind == kDropped) {
       record.dropped = true;
       record.passwords.clear();
+      record.live_import.reset();
     } else if (lost.kind != kWhole) {
       record.config.primary.clear();
     }
     NEAP_CO_LET(const Database named,
                 co_await PutBackAndNote(cluster_, survey_, *lost.view, record, life_));
     if (named.id == record.id) {
-      cluster_.Report(fmt::format("put back {} databases", ++rebuilt_.databases));
+      present_.erase(WholeId(record));
+      put_back_.insert(WholeId(record));
+      cluster_.Report(fmt::format("put back {} databases", put_back_.size()));
     } else {
       rebuilt_.frozen.push_back({record.name, kNameTaken, Remedy::kDrop});
     }
@@ -393,6 +425,9 @@ class Rebuild {
   std::string life_;
   Displaced displaced_;
   std::vector<std::string> losses_;
+  // Whole databases. One that had any partition put back does not count as present.
+  std::set<DbId> put_back_;
+  std::set<DbId> present_;
   Rebuilt rebuilt_;
 };
 

@@ -20,7 +20,8 @@ Task<Result<bool>> HeirHasOtherPassword(Cluster& cluster, const Database& droppe
   for (const Database& kin : all) {
     const bool related = kin.name == dropped.name ||
                          kin.settings.identity.phase_seed == dropped.settings.identity.phase_seed;
-    if (!related || (kin.origin && kin.name == copy) ||
+    // An unfinished copy with partitions has none.
+    if (!related || kin.passwords.empty() || (kin.origin && kin.name == copy) ||
         catalog::LatestPassword(kin.passwords) == last ||
         std::ranges::count(dropped.predecessors, kin.id) > 0)
       continue;

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/partitions.h"
 #include "admin/verify.h"
 #include "admin/waiting.h"
 #include "base/units.h"
-#include "host/files_folder.h"
+#include "host/custody/files_folder.h"
 #include "purge/former_folders.h"
 
 namespace neap::admin {
@@ -33,21 +34,25 @@ Result<> CheckNoFolderReplaced(const Verification& verification) {
   return {};
 }
 
+Task<Result<catalog::Database>> ReadLive(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(catalog::Database record,
+              co_await cluster.Persevere([&] { return cluster.catalog().Get(id); }));
+  NEAP_CO_TRY(StillThere(record));
+  co_return record;
+}
+
 Task<bool> HasNewPrimary(Cluster& cluster, const catalog::Database& seen) {
   const Uptime deadline = cluster.runtime().Now() + kFailoverLimit;
   while (cluster.runtime().Now() < deadline) {
     co_await io::Sleep(cluster.runtime(), kLookPause);
-    const auto record = co_await cluster.Find(seen.name);
-    if (!record || record->id != seen.id) break;
+    const auto record = co_await ReadLive(cluster, seen.id);
+    if (!record) break;
     if (record->config.epoch != seen.config.epoch) co_return true;
   }
   co_return false;
 }
 
-}  // namespace
-
-Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
+Task<Result<std::vector<FileId>>> LostFilesOf(Cluster& cluster, const catalog::Database& record) {
   const std::vector<NodeName> members = Members(record);
   const Verification verification = co_await VerifyReplicas(cluster, record.id, members);
   std::map<FileId, std::size_t> damaged_copies;
@@ -87,18 +92,18 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
   co_return lost;
 }
 
-Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
-                                         std::vector<FileId> files) {
-  SalvageReport total;
+// It passes over the files of other partitions.
+Task<Result<>> SalvagePartition(Cluster& cluster, DbId id, const std::vector<FileId>& files,
+                                SalvageReport& total) {
   for (std::size_t failovers = 0;;) {
-    NEAP_CO_LET(const catalog::Database record, co_await cluster.Find(name));
+    NEAP_CO_LET(const catalog::Database record, co_await ReadLive(cluster, id));
     const NodeName& primary = record.config.primary;
     Result<engine::Salvaged> one = co_await WhileAlive(
         cluster, primary, cluster.Call(primary, host::Salvage{record.id, files}, kLongCall));
     if (one) {
       total.files += one->files;
       total.lost_bytes += one->lost_bytes;
-      if (one->files == 0) co_return total;
+      if (one->files == 0) co_return {};
       cluster.Report(fmt::format("salvaged {} of {} files", total.files, files.size()));
       continue;
     }
@@ -115,6 +120,29 @@ Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
       one.error().message += ". Keys may have been given up that are not counted";
     co_return Failure(std::move(one.error()));
   }
+}
+
+}  // namespace
+
+Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string name) {
+  NEAP_CO_LET(const Partitions partitions, co_await FindPartitions(cluster, std::move(name)));
+  std::vector<FileId> all;
+  NEAP_CO_TRY(co_await ForEachPartition(partitions.size(), [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_LET(const std::vector<FileId> lost, co_await LostFilesOf(cluster, partitions[i]));
+    all.insert(all.end(), lost.begin(), lost.end());
+    co_return {};
+  }));
+  co_return all;
+}
+
+Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
+                                         std::vector<FileId> files) {
+  NEAP_CO_LET(const Partitions partitions, co_await FindPartitions(cluster, std::move(name)));
+  SalvageReport total;
+  for (const catalog::Database& record : partitions) {
+    NEAP_CO_TRY(co_await SalvagePartition(cluster, record.id, files, total));
+  }
+  co_return total;
 }
 
 }  // namespace neap::admin

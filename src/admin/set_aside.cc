@@ -12,12 +12,28 @@
 namespace neap::admin {
 namespace {
 
+// Erasing one partition would cripple the rest or, if it is the first, drop them.
+Result<> CheckNoneLive(const Survey& survey, const catalog::Database& record) {
+  const auto live_sibling = [&](const DatabaseView& view) {
+    return view.in_catalog && !view.record.dropped && WholeId(view.record) == WholeId(record);
+  };
+  if (!record.partition || std::ranges::none_of(survey.databases, live_sibling)) return {};
+  return Fail(ErrorKind::kInvalid,
+              "other partitions of '{0}' are live. Run `neap db drop {0}` first, or keep all of it "
+              "with `neap catalog rebuild --accept-loss --revive {0}`",
+              catalog::WholeName(record.name));
+}
+
 Result<std::vector<DatabaseView>> SetAsideIn(const Survey& survey, const std::string& name) {
   NEAP_TRY(survey.catalog);
   const Strays strays(survey);
   std::vector<DatabaseView> found;
   const DatabaseView* frozen = nullptr;
-  for (const DatabaseView& view : strays.Named(name)) {
+  for (const DatabaseView& view : survey.databases) {
+    if (catalog::WholeName(view.record.name) != catalog::WholeName(name)) continue;
+    if (catalog::NumberInName(name) && view.record.name != name) continue;
+    if (strays.SetAside(view) && strays.Judge(view).kind != Verdict::Kind::kDropped)
+      NEAP_TRY(CheckNoneLive(survey, view.record));
     if (strays.SetAside(view)) {
       found.push_back(view);
       found.back().record.dropped = strays.Judge(view).kind == Verdict::Kind::kDropped;
@@ -59,6 +75,7 @@ Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database reco
   Overrule(record, survey.taken);
   record.dropped = true;
   record.passwords.clear();
+  record.live_import.reset();
   catalog::Catalog& catalog = cluster.catalog();
   NEAP_CO_LET(const auto created,
               co_await cluster.Persevere([&] { return catalog.Create(record); }));

@@ -6,10 +6,12 @@
 #include "admin/clocks.h"
 #include "admin/creating.h"
 #include "admin/office_hours.h"
+#include "admin/partitions.h"
 #include "admin/replica_count.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/strays.h"
+#include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/password.h"
@@ -50,6 +52,10 @@ Result<> ChangeFamilies(const DatabaseChange& change, bool source_dropped,
     ++settings.added_families;
   }
   if (!change.default_ttl && !change.max_ttl) return {};
+  if (record.live_import) {
+    return Fail(ErrorKind::kInvalid, "'{}' is being imported, so its source decides what expires",
+                record.name);
+  }
   if (change.family && !Has(settings.families, *change.family)) {
     return Fail(ErrorKind::kNotFound, "'{}' has no column family named '{}'", record.name,
                 *change.family);
@@ -71,6 +77,11 @@ Result<> ChangeFamilies(const DatabaseChange& change, bool source_dropped,
   return {};
 }
 
+void Turn(catalog::ArchiveSwitch& state, bool on, Instant now) {
+  if (on && state.off_since) state = {.resumed = state.resumed + 1};
+  if (!on && !state.off_since) state.off_since = now;
+}
+
 Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& record) {
   NEAP_CO_LET(const DatabaseView view, co_await ViewNow(cluster, record.id));
   if (!view.serving() || view.engine() == nullptr)
@@ -81,10 +92,30 @@ Task<Result<>> CheckFamiliesServe(Cluster& cluster, const catalog::Database& rec
   co_return NotYet("'{}' has yet to open '{}'", record.name, last);
 }
 
-// Hosts end an overlap by the middle of three clocks: see host/common_time.h.
-Task<Result<Instant>> OverlapStart(Cluster& cluster, const DatabaseChange& change) {
-  if (!change.password || change.overlap == 0s) co_return cluster.runtime().WallTime();
+// Hosts end an overlap, and the archive's window, by the middle of three clocks: see
+// host/finding/common_time.h.
+Task<Result<Instant>> TimeOfChange(Cluster& cluster, const DatabaseChange& change) {
+  if ((!change.password || change.overlap == 0s) && change.archived != false)
+    co_return cluster.runtime().WallTime();
   co_return co_await cluster.Persevere([&] { return CommonTime(cluster); });
+}
+
+Result<> ChangeRecord(const DatabaseChange& change, Instant now, bool source_dropped,
+                      catalog::Database& record) {
+  NEAP_TRY(StillThere(record));
+  const catalog::Database before = record;
+  if (change.password) {
+    NEAP_TRY(EndCopying(record));
+    catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
+  }
+  NEAP_TRY(ChangeFamilies(change, source_dropped, record));
+  engine::Settings settings = WholeSettings(record);
+  NEAP_TRY(Apply(change.settings, settings));
+  SetWholeSettings(record, std::move(settings));
+  if (change.archived.has_value()) Turn(record.archiving.state, *change.archived, now);
+  if (record.partition && record != before) ++record.partition->edition;
+  if (change.unpin) record.pinned = false;
+  return {};
 }
 
 Task<Result<catalog::Database>> TryToRecord(Cluster& cluster, const catalog::Database& found,
@@ -96,36 +127,62 @@ Task<Result<catalog::Database>> TryToRecord(Cluster& cluster, const catalog::Dat
     source_dropped = source && source->dropped;
   }
   co_return co_await cluster.catalog().Update(found.id, [&](catalog::Database& record) -> Result<> {
-    NEAP_TRY(StillThere(record));
-    if (change.password) {
-      NEAP_TRY(EndCopying(record));
-      catalog::ChangePassword(record.passwords, *change.password, now, change.overlap);
-    }
-    if (change.unpin) record.pinned = false;
-    if (change.replicas) NEAP_TRY(counter.Set(record, *change.replicas));
-    NEAP_TRY(ChangeFamilies(change, source_dropped, record));
-    return Apply(change.settings, record.settings);
+    NEAP_TRY(ChangeRecord(change, now, source_dropped, record));
+    return change.replicas ? counter.Set(record, *change.replicas) : Result<>();
   });
+}
+
+// For one partition, once its record has what all have in common.
+Task<Result<>> Enforce(Cluster& cluster, catalog::Database& record, const DatabaseChange& change) {
+  // A password that has leaked must end even if the primary can't reach etcd. Any release learns
+  // the record that comes with a poll.
+  if (change.password)
+    std::ignore = co_await cluster.Call(record.config.primary, replication::Poll{record});
+  if (change.unpin && record.pinned) {
+    NEAP_CO_LET(record, co_await cluster.Update(record.id, [](catalog::Database& pinned) {
+      pinned.pinned = false;
+      return Result<>();
+    }));
+  }
+  NEAP_CO_TRY(co_await AwaitHeard(cluster, record));
+  if (!change.add_families.empty())
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, record); }));
+  if (change.replicas) {
+    NEAP_CO_LET(record, co_await AwaitReplicas(cluster, record.id, *change.replicas));
+  }
+  co_return co_await AwaitStored(cluster, record);
+}
+
+// Gives the partitions after the first their number of replicas.
+Task<Result<>> CountOthers(Cluster& cluster, Partitions& partitions, const DatabaseChange& change,
+                           ReplicaCounter& counter) {
+  const auto set = [&](catalog::Database& record) -> Result<> {
+    NEAP_TRY(StillThere(record));
+    return counter.Set(record, change.replicas.value());
+  };
+  for (catalog::Database& record : std::span(partitions).subspan(1)) {
+    NEAP_CO_LET(record, co_await cluster.Update(record.id, set));
+  }
+  co_return {};
 }
 
 Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database& found,
                                        const DatabaseChange& change, ReplicaCounter& counter) {
-  NEAP_CO_LET(const Instant now, co_await OverlapStart(cluster, change));
+  // After a rebuild, any partition may have the last change, which this one must build on.
+  NEAP_CO_LET(Partitions partitions, co_await Spread(cluster, found));
+  NEAP_CO_TRY(StillThere(partitions.front()));
+  NEAP_CO_TRY(CheckComplete(partitions));
+  NEAP_CO_LET(const Instant now, co_await TimeOfChange(cluster, change));
   NEAP_CO_LET(catalog::Database changed, co_await cluster.Persevere([&] {
     return TryToRecord(cluster, found, change, now, counter);
   }));
-  // A password that has leaked must end even if the primary can't reach etcd. Any release learns
-  // the record that comes with a poll.
-  if (change.password)
-    std::ignore = co_await cluster.Call(changed.config.primary, replication::Poll{changed});
-  NEAP_CO_TRY(co_await AwaitHeard(cluster, changed));
-  if (!change.add_families.empty())
-    NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckFamiliesServe(cluster, changed); }));
-  if (change.replicas) {
-    NEAP_CO_LET(changed, co_await AwaitReplicas(cluster, changed.id, *change.replicas));
-  }
-  NEAP_CO_TRY(co_await AwaitStored(cluster, changed));
-  co_return changed;
+  NEAP_CO_LET(partitions, co_await Spread(cluster, std::move(changed)));
+  NEAP_CO_TRY(StillThere(partitions.front()));
+  NEAP_CO_TRY(CheckComplete(partitions));
+  if (change.replicas) NEAP_CO_TRY(co_await CountOthers(cluster, partitions, change, counter));
+  NEAP_CO_TRY(co_await ForEachPartition(
+      partitions.size(), [&](std::size_t i) { return Enforce(cluster, partitions[i], change); }));
+  co_return std::move(partitions.front());
 }
 
 // The databases that a rebuild has left out, by name. `*` stands for those that nobody has told of.
@@ -197,6 +254,7 @@ Result<Password> MakePassword(const std::optional<std::string>& chosen, Random& 
 
 Result<> CheckChange(Cluster& cluster, const DatabaseChange& change) {
   NEAP_TRY(CheckChange(change));
+  if (change.archived.has_value()) NEAP_TRY(RequireFormat(cluster, Format::kV6, "the archive"));
   if (const std::optional<Duration> interval = change.settings.interval)
     NEAP_TRY(CheckInterval(cluster.directory().settings().office_hours, *interval, "a database"));
   return {};
@@ -237,6 +295,7 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
     if (view.in_catalog) records.push_back(view.record);
   }
   std::erase_if(records, [&](const catalog::Database& record) {
+    if (PartitionNumber(record) > 0) return true;
     const bool lacks = !record.dropped && change.family &&
                        !Has(record.settings.families, *change.family) &&
                        !Has(change.add_families, *change.family);

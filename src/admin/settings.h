@@ -50,6 +50,7 @@ struct DatabaseChange {
   std::optional<std::string> family;
   std::optional<Duration> default_ttl;
   std::optional<Duration> max_ttl;
+  std::optional<bool> archived;
   std::optional<std::uint32_t> replicas;
 };
 

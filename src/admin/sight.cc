@@ -7,6 +7,8 @@
 
 #include "admin/unread.h"
 #include "base/units.h"
+#include "catalog/partitions.h"
+#include "catalog/splits.h"
 
 namespace neap::admin {
 namespace {
@@ -32,6 +34,19 @@ bool MayHaveBeenLost(const Survey& survey) {
                              (survey.databases.empty() && survey.erased.empty() &&
                               (host.report || !survey.catalog_knows_every_node)));
   });
+}
+
+void AddDroppedChildren(const Survey& survey, purge::Kinship& kinship) {
+  std::map<DbId, const catalog::Database*> dropped;
+  const auto note = [&dropped](const catalog::Database& record) {
+    if (record.dropped && record.partition) dropped[record.id] = &record;
+  };
+  for (const DatabaseView& view : survey.databases) note(view.record);
+  std::ranges::for_each(survey.erased, note);
+  for (const auto& [id, record] : dropped) {
+    if (ParentOf(*record) && dropped.contains(WholeId(*record)))
+      kinship.AddDroppedChild(*record, *dropped.at(WholeId(*record)));
+  }
 }
 
 }  // namespace
@@ -113,7 +128,8 @@ std::string RemovedUnheard(const Survey& survey) {
 
 Failure NoSuchDatabase(const Survey& survey, const std::string& name) {
   if (std::ranges::any_of(survey.databases, [&](const DatabaseView& view) {
-        return view.record.name == name && !view.record.dropped && !view.in_catalog;
+        return catalog::WholeName(view.record.name) == name && !view.record.dropped &&
+               !view.in_catalog;
       })) {
     return Fail(ErrorKind::kNotFound,
                 "the hosts have a database named '{}' that the catalog lacks. Run `neap catalog "
@@ -137,6 +153,7 @@ Task<Result<purge::Kinship>> TraceKinship(Cluster& cluster, const Survey& survey
     kinship.Add(view.record, view.in_catalog || !survey.catalog);
   }
   for (const catalog::Database& record : survey.erased) kinship.Add(record);
+  AddDroppedChildren(survey, kinship);
   AddUnread(cluster, survey, kinship);
   if (!survey.catalog) co_return kinship;
   NEAP_CO_LET(auto backups, co_await catalog::ListBackups(cluster.catalog().consensus(), {}));

@@ -26,23 +26,6 @@ Task<Result<>> CheckStoredNow(Cluster& cluster, const catalog::Database& record)
   co_return CheckStored(view, record.version);
 }
 
-Task<Result<>> CheckSettingsNotLost(Cluster& cluster) {
-  NEAP_CO_TRY(co_await CheckNotLost(cluster));
-  NEAP_CO_LET(const bool stored,
-              co_await cluster.Persevere([&] { return cluster.catalog().HasSettings(); }));
-  if (stored)
-    co_return co_await cluster.Persevere([&] { return CheckAllHeard(cluster.catalog()); });
-  const Recalled recalled = co_await RecallDirectory(cluster);
-  if (recalled.heard.empty()) {
-    co_return Fail(ErrorKind::kInvalid,
-                   "the catalog has no settings, and no host answers to say whether they were "
-                   "lost. Start the hosts first");
-  }
-  if (recalled.settings == cluster.directory().settings()) co_return {};
-  co_return Fail(ErrorKind::kInvalid,
-                 "the catalog has lost the cluster's settings. Run `neap catalog rebuild` first");
-}
-
 Task<Result<>> AwaitRecalledBy(Cluster& cluster, NodeName host, const Recalls& recalls) {
   for (;; co_await io::Sleep(cluster.runtime(), kAskingPause)) {
     NEAP_CO_LET(const host::ClusterReport report,
@@ -124,6 +107,23 @@ Task<Result<>> CheckAllHeard(catalog::Catalog& catalog) {
   co_return Fail(ErrorKind::kInvalid,
                  "a host that the rebuild has not heard from may have newer settings. Run `neap "
                  "catalog rebuild` again first, with every host up or with --accept-loss");
+}
+
+Task<Result<>> CheckSettingsNotLost(Cluster& cluster) {
+  NEAP_CO_TRY(co_await CheckNotLost(cluster));
+  NEAP_CO_LET(const bool stored,
+              co_await cluster.Persevere([&] { return cluster.catalog().HasSettings(); }));
+  if (stored)
+    co_return co_await cluster.Persevere([&] { return CheckAllHeard(cluster.catalog()); });
+  const Recalled recalled = co_await RecallDirectory(cluster);
+  if (recalled.heard.empty()) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "the catalog has no settings, and no host answers to say whether they were "
+                   "lost. Start the hosts first");
+  }
+  if (recalled.settings == cluster.directory().settings()) co_return {};
+  co_return Fail(ErrorKind::kInvalid,
+                 "the catalog has lost the cluster's settings. Run `neap catalog rebuild` first");
 }
 
 Task<Result<ClusterSettings>> StoreSettings(Cluster& cluster, SettingsWrite write) {

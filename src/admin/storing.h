@@ -21,6 +21,9 @@ Task<Result<>> CheckAllHeard(catalog::Catalog& catalog);
 
 using SettingsWrite = std::function<Task<Result<catalog::ClusterSettings>>()>;
 
+// Fails if some host may have later settings than the catalog, which was lost.
+Task<Result<>> CheckSettingsNotLost(Cluster& cluster);
+
 // Changes the cluster-wide settings by `write`, and waits a few seconds for a host to store them.
 // Refuses if they may have been lost with the catalog: the hosts would take the change for all of
 // them.

@@ -6,6 +6,8 @@
 
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
+#include "catalog/partitions.h"
+#include "catalog/splits.h"
 
 namespace neap::admin {
 
@@ -23,6 +25,7 @@ std::string MayBeLive(const std::string& name) {
 Strays::Strays(const Survey& survey) : survey_(survey), unheard_(UnheardHosts(survey)) {
   const auto note = [this](const catalog::Database& record) {
     succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
+    if (record.dropped && record.partitioning) succeeded_.insert(record.id);
   };
   for (const DatabaseView& view : survey.databases) note(view.record);
   std::ranges::for_each(survey.erased, note);
@@ -44,10 +47,11 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 // spared that if only one host is silent, which could have confirmed no write alone.
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
-  if (record.dropped || succeeded_.contains(record.id)) return {kDropped, "it was dropped"};
+  if (record.dropped || succeeded_.contains(WholeId(record))) return {kDropped, "it was dropped"};
   // The note shows only that a drop was ordered. A rebuild that did not see it may have undone
   // that.
-  if (HasMissed(survey_, record.id, Order::kDropped))
+  if (HasMissed(survey_, record.id, Order::kDropped) ||
+      HasMissed(survey_, WholeId(record), Order::kDropped))
     return {kDisowned, "it was dropped while the hosts that have it were away"};
   if (HasMissed(survey_, record.id, Order::kOverruled)) {
     return {kDisowned,
@@ -62,7 +66,7 @@ Verdict Strays::Judge(const DatabaseView& view) const {
     if (replica != view.replicas.end() && replica->second.record) continue;
     (view.Unseen(host) ? missing : disowning).push_back(host);
   }
-  if (!disowning.empty()) {
+  if (!disowning.empty() && !(unborn && ParentAwaits(record))) {
     return {kDisowned,
             fmt::format("{} answered, with no record of it. It was dropped or has moved while the "
                         "hosts that have it were away, or a disk is missing",
@@ -85,6 +89,19 @@ Verdict Strays::Judge(const DatabaseView& view) const {
   if (heirs.empty()) return {};
   return {kUnheard, fmt::format("if a loss was accepted, it may have gone on from {}",
                                 fmt::join(heirs, ", "))};
+}
+
+// Only a drop of the whole database ends a split. So a host that lacks such a child has yet to hear
+// of it, while the parent may have given up the slots already.
+bool Strays::ParentAwaits(const catalog::Database& child) const {
+  const std::optional<DbId> id = ParentOf(child);
+  if (!id) return false;
+  const auto parent =
+      std::ranges::find(survey_.databases, *id, [](const auto& view) { return view.record.id; });
+  return parent != survey_.databases.end() && !parent->record.dropped &&
+         parent->record.settings.first_slots.value_or(SlotSet{}).Includes(
+             child.settings.first_slots.value_or(SlotSet::All())) &&
+         (parent->in_catalog || Judge(*parent).kind != kDisowned);
 }
 
 bool Strays::SetAside(const DatabaseView& view) const {

@@ -38,9 +38,11 @@ class Strays {
   [[nodiscard]] std::span<const DatabaseView> Named(const std::string& name) const;
 
  private:
+  [[nodiscard]] bool ParentAwaits(const catalog::Database& child) const;
+
   const Survey& survey_;
   std::vector<NodeName> unheard_;
-  std::set<DbId> succeeded_;
+  std::set<DbId> succeeded_;  // And first partitions that were dropped, and took the others along.
 };
 
 }  // namespace neap::admin

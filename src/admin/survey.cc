@@ -5,10 +5,12 @@
 
 #include "admin/catalog_loss.h"
 #include "admin/missed_orders.h"
+#include "admin/partitions.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
 #include "admin/unread.h"
 #include "catalog/machines.h"
+#include "catalog/partition_records.h"
 #include "catalog/whereabouts.h"
 #include "purge/elsewhere.h"
 
@@ -23,7 +25,7 @@ constexpr std::size_t kHostsAtOnce = 32;
 
 template <class Message, class NodeView, class Reply>
 Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views,
-                       Reply NodeView::* reply) {
+                       Reply NodeView::*reply) {
   for (const NodeName& name : cluster.Names(role)) {
     const catalog::Node& node = cluster.nodes().at(name);
     if (role == Role::kHost || !node.draining) views.push_back({node});
@@ -128,6 +130,13 @@ Task<Result<>> ReadNewcomers(Cluster& cluster, Views& views) {
       view->second.record = std::move(record);
   }
   co_return {};
+}
+
+Task<Result<Partitions>> ReadComplete(catalog::Catalog& catalog, std::string name) {
+  NEAP_CO_LET(Database first, co_await catalog.Find(std::move(name)));
+  NEAP_CO_LET(Partitions records, co_await ReadPartitions(catalog, std::move(first)));
+  if (records.front().partitioning) NEAP_CO_TRY(CheckComplete(records));
+  co_return records;
 }
 
 void File(Survey& survey, DatabaseView view) {
@@ -288,11 +297,26 @@ Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier) {
   co_return survey;
 }
 
-const DatabaseView* FindIn(const Survey& survey, const std::string& name) {
-  const DatabaseView* found = nullptr;
+std::vector<DatabaseView> FindIn(const Survey& survey, const std::string& name) {
+  const Database* best = nullptr;
+  const auto claim = [](const Database& record) {
+    return std::pair(!record.dropped, PartitionNumber(record) == 0);
+  };
+  const std::string_view whole = catalog::WholeName(name);
   for (const DatabaseView& view : survey.databases) {
-    if (view.record.name == name && (found == nullptr || !view.record.dropped)) found = &view;
+    if (catalog::WholeName(view.record.name) != whole) continue;
+    if (best == nullptr || (!view.record.dropped && claim(view.record) >= claim(*best)))
+      best = &view.record;
   }
+  if (best == nullptr) return {};
+  const std::optional<std::uint32_t> number = catalog::NumberInName(name);
+  std::vector<DatabaseView> found;
+  std::ranges::copy_if(survey.databases, std::back_inserter(found), [&](const DatabaseView& view) {
+    return WholeId(view.record) == WholeId(*best) &&
+           (!number || (view.record.partition && view.record.partition->number == number));
+  });
+  std::ranges::sort(found, {},
+                    [](const DatabaseView& view) { return PartitionNumber(view.record); });
   return found;
 }
 
@@ -310,24 +334,33 @@ Task<Result<Survey>> SurveyCatalog(Cluster& cluster) {
 }
 
 Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(DatabaseView view,
-              co_await SurveyDatabase(cluster, std::move(name), Dropped::kWillDo));
+  NEAP_CO_LET(std::vector<DatabaseView> views,
+              co_await SurveyPartitions(cluster, std::move(name), Dropped::kWillDo));
   Survey survey = co_await SurveyNodes(cluster);
-  survey.databases.push_back(std::move(view));
+  survey.databases = std::move(views);
   co_await CheckReach(cluster, survey);
+  if (survey.format >= Format::kV6)
+    survey.hot_partitions = co_await FindHotPartitions(cluster, survey.databases);
   co_return survey;
 }
 
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name, Dropped dropped) {
+  NEAP_CO_LET(auto views, co_await SurveyPartitions(cluster, std::move(name), dropped));
+  co_return std::move(views.front());
+}
+
+Task<Result<std::vector<DatabaseView>>> SurveyPartitions(Cluster& cluster, std::string name,
+                                                         Dropped dropped) {
   if (co_await cluster.Connect()) {
-    Result<Database> record = co_await cluster.catalog().Find(name);
-    if (record) co_return co_await View(cluster, std::move(*record));
+    Result<Partitions> records = co_await ReadComplete(cluster.catalog(), name);
+    if (records) co_return co_await ViewEach(cluster, *std::move(records));
   }
   // The catalog may be down or lost, and the hosts have it all the same.
   Survey survey = co_await SurveyFleet(cluster);
   NEAP_CO_TRY(CheckAnyAnswer(survey));
-  const DatabaseView* const found = FindIn(survey, name);
-  if (found != nullptr && (!found->record.dropped || dropped == Dropped::kWillDo)) co_return *found;
+  std::vector<DatabaseView> found = FindIn(survey, name);
+  if (!found.empty() && (!found.front().record.dropped || dropped == Dropped::kWillDo))
+    co_return found;
   if (survey.catalog) co_return NoSuchDatabase(survey, name);
   const std::string blindness = Blindness(survey);
   co_return Fail(ErrorKind::kUnavailable, "no host that answers has '{}', and {}{}", name,
@@ -363,6 +396,15 @@ Task<DatabaseView> View(Cluster& cluster, Database record) {
         view.record = *report.record;
     }
   }
+}
+
+Task<std::vector<DatabaseView>> ViewEach(Cluster& cluster, std::vector<Database> records) {
+  std::vector<DatabaseView> views(records.size());
+  (void)co_await ForEachPartition(views.size(), [&](std::size_t i) -> Task<Result<>> {
+    views[i] = co_await View(cluster, std::move(records[i]));
+    co_return {};
+  });
+  co_return views;
 }
 
 }  // namespace neap::admin

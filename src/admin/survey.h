@@ -10,6 +10,7 @@
 
 #include "admin/cluster.h"
 #include "admin/database_view.h"
+#include "admin/hot_partitions.h"
 #include "pool/stats.h"
 #include "purge/former_holders.h"
 
@@ -66,6 +67,7 @@ struct Survey {
   std::map<std::pair<DbId, Order>, std::uint64_t> missed;  // With the note's version.
   // Nodes that hosts remember and the catalog does not. It drops none unless it is lost.
   std::set<NodeName> forgotten;
+  std::vector<HotPartition> hot_partitions;  // Only SurveyAround looks for them.
 };
 
 // These connect by themselves. The first leaves out the databases.
@@ -77,9 +79,13 @@ Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier);
 Task<Result<Survey>> SurveyCatalog(Cluster& cluster);
 Task<Result<DatabaseView>> SurveyDatabase(Cluster& cluster, std::string name,
                                           Dropped dropped = Dropped::kWillNotDo);
-// The database of that name, or else a dropped one that some host still holds. Null if none.
-[[nodiscard]] const DatabaseView* FindIn(const Survey& survey, const std::string& name);
-// The nodes, and that one database.
+// That gives only the first of a database's partitions, and this all that can be found, by number.
+// With a name such as "big:3", both give that one.
+Task<Result<std::vector<DatabaseView>>> SurveyPartitions(Cluster& cluster, std::string name,
+                                                         Dropped dropped = Dropped::kWillNotDo);
+// Those of the database of that name, or else of a dropped one that some host still holds.
+[[nodiscard]] std::vector<DatabaseView> FindIn(const Survey& survey, const std::string& name);
+// The nodes, and the partitions of that one database.
 Task<Result<Survey>> SurveyAround(Cluster& cluster, std::string name);
 
 // Fails if neither the catalog nor any host answered, so that the survey says nothing.
@@ -100,5 +106,6 @@ Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask = Ask::kAFew);
 
 // Asks the record's holders.
 Task<DatabaseView> View(Cluster& cluster, catalog::Database record);
+Task<std::vector<DatabaseView>> ViewEach(Cluster& cluster, std::vector<catalog::Database> records);
 
 }  // namespace neap::admin

@@ -10,6 +10,7 @@
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/overruling.h"
+#include "catalog/splits.h"
 #include "purge/former_folders.h"
 #include "replication/override.h"
 
@@ -20,6 +21,7 @@ using catalog::Database;
 using host::ReplicaReport;
 
 constexpr Duration kSecondCopyWait = 15s;
+constexpr const char* kOwnWritesLost = ". Writes that only it has are lost";
 
 bool HasLog(const ReplicaReport& replica) { return replica.last.index > 0; }
 
@@ -62,8 +64,7 @@ std::string_view OwnFate(const ReplicaReport& kept) {
 }
 
 std::string_view FateOfUnseen(const ReplicaReport& kept) {
-  return HasLog(kept) ? ". Writes that only it has are lost"
-                      : ". ALL THAT IT HAS IS ERASED when it returns";
+  return HasLog(kept) ? kOwnWritesLost : ". ALL THAT IT HAS IS ERASED when it returns";
 }
 
 std::string_view Fate(const DatabaseView& view, const NodeName& host, const NodeName& survivor) {
@@ -77,8 +78,20 @@ std::string_view Fate(const DatabaseView& view, const NodeName& host, const Node
   return other->last > kept.last ? ". ITS LATER WRITES ARE ERASED" : "";
 }
 
+std::string DescribeRemoved(const Database& record, std::string_view fate) {
+  std::string text;
+  for (const catalog::Holder& entry : record.removed) {
+    const auto folder = purge::FormerFolder::Of(entry);
+    const std::string what = folder ? "no longer finds its data folder " + ToString(folder->id)
+                                    : "was removed while down";
+    text += fmt::format("  {} {}, and a replica may lie there{}.\n",
+                        folder ? folder->host : entry.host, what, fate);
+  }
+  return text;
+}
+
 Result<> CheckNeeded(const DatabaseView& view) {
-  if (view.primary() == nullptr && !view.record.config.in_sync.empty()) return {};
+  if (view.primary() == nullptr && (HasBegun(view.record) || IsReopened(view.record))) return {};
   return Fail(ErrorKind::kInvalid, "accepting loss would not help '{}': {}", view.record.name,
               view.serving() ? "it is serving" : view.WhyNotServing());
 }
@@ -95,10 +108,7 @@ replication::LogEnds LogsOf(const DatabaseView& view) {
 class Override {
  public:
   Override(Cluster& cluster, const DatabaseView& shown, NodeName survivor)
-      : cluster_(cluster),
-        shown_(shown.record),
-        was_unseen_(CouldServeUnseen(shown)),
-        survivor_(std::move(survivor)) {
+      : cluster_(cluster), view_(shown), survivor_(std::move(survivor)) {
     for (const auto& [host, last] : LogsOf(shown))
       terms_.logs.push_back({host, last.epoch, last.index});
     terms_.missing_files = shown.replicas.at(survivor_).missing_files;
@@ -135,9 +145,7 @@ class Override {
   Task<Result<>> Renew(const DatabaseView& view) {
     const Database& record = view.record;
     const ReplicaReport* const kept = Seen(view, survivor_);
-    const bool went_on =
-        CouldServeUnseen(view) && !(was_unseen_ && record.config.in_sync == shown_.config.in_sync);
-    if (went_on || kept == nullptr ||
+    if (MayHaveGoneOn(view_, view) || kept == nullptr ||
         !Covers(terms_, survivor_, kept->missing_files, LogsOf(view))) {
       co_return Fail(ErrorKind::kInvalid,
                      "the replicas of '{}' are no longer as they were shown, so this went no "
@@ -146,6 +154,7 @@ class Override {
     }
     if (given_ && record.accept_loss_on == survivor_) co_return {};
     Database next = record;
+    if (IsReopened(record)) next.config.in_sync = {survivor_};
     next.accept_loss_on = survivor_;
     next.loss_terms = terms_;
     next.loss_terms->until = kept->wall_time.value_or(Instant{}) + replication::kOverrideLife +
@@ -166,8 +175,8 @@ class Override {
   }
 
   Cluster& cluster_;
-  const Database shown_;
-  const bool was_unseen_;
+  const DatabaseView view_;  // As it was shown.
+  const Database& shown_ = view_.record;
   const NodeName survivor_;
   catalog::LossTerms terms_;
   const Uptime serve_by_ = cluster_.runtime().Now() + kSecondCopyWait;
@@ -175,6 +184,13 @@ class Override {
 };
 
 }  // namespace
+
+Result<std::vector<DatabaseView>> Leaderless(std::vector<DatabaseView> views) {
+  const Result<> first = CheckNeeded(views.front());
+  std::erase_if(views, [](const DatabaseView& view) { return !CheckNeeded(view); });
+  if (views.empty()) NEAP_TRY(first);
+  return views;
+}
 
 Result<NodeName> ChooseSurvivor(const DatabaseView& view, const std::optional<NodeName>& chosen) {
   const Database& record = view.record;
@@ -211,15 +227,17 @@ std::string DescribeLoss(const DatabaseView& view, const NodeName& survivor) {
   for (const NodeName& host : Holders(view.record)) {
     text += fmt::format("  {} {}{}.\n", host, Contents(view, host), Fate(view, host, survivor));
   }
-  for (const catalog::Holder& entry : view.record.removed) {
-    const auto folder = purge::FormerFolder::Of(entry);
-    const std::string what = folder ? "no longer finds its data folder " + ToString(folder->id)
-                                    : "was removed while down";
-    text +=
-        fmt::format("  {} {}, and a replica may lie there{}.\n", folder ? folder->host : entry.host,
-                    what, FateOfUnseen(view.replicas.at(survivor)));
+  return text + DescribeRemoved(view.record, FateOfUnseen(view.replicas.at(survivor)));
+}
+
+std::string DescribeReplacement(const DatabaseView& view) {
+  std::string text;
+  for (const NodeName& host : Holders(view.record)) {
+    const ReplicaReport* const replica = Seen(view, host);
+    const bool loses = view.Unseen(host) || (replica != nullptr && HasLog(*replica));
+    text += fmt::format("  {} {}{}.\n", host, Contents(view, host), loses ? kOwnWritesLost : "");
   }
-  return text;
+  return text + DescribeRemoved(view.record, kOwnWritesLost);
 }
 
 Task<Result<DatabaseView>> AcceptLoss(Cluster& cluster, DatabaseView shown, NodeName survivor) {

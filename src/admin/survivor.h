@@ -10,6 +10,9 @@
 
 namespace neap::admin {
 
+// Of a database's partitions, those that accepting loss could help. Fails if there are none.
+[[nodiscard]] Result<std::vector<DatabaseView>> Leaderless(std::vector<DatabaseView> views);
+
 // `chosen` if it will do, or else the replica with the latest log. Fails if the database serves, or
 // if no replica is plainly the best.
 [[nodiscard]] Result<NodeName> ChooseSurvivor(const DatabaseView& view,
@@ -18,6 +21,8 @@ namespace neap::admin {
 // A line for each holder, former folder and removed host: what it has, and what becomes of that if
 // `survivor` leads.
 [[nodiscard]] std::string DescribeLoss(const DatabaseView& view, const NodeName& survivor);
+// The same, if it gets its data from another partition instead.
+[[nodiscard]] std::string DescribeReplacement(const DatabaseView& view);
 
 // Lets `survivor` lead with what `shown` says that it has. Acknowledged writes that it lacks are
 // lost for good. Fails, and leaves nothing in force, if that has come to cost more than was shown.

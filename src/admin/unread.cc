@@ -83,20 +83,31 @@ void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kin
   for (const purge::Unread& unread : survey.unread) kinship.Add(unread);
 }
 
-Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record,
+Task<> AskFormerHolders(Cluster& cluster, std::span<const catalog::Database> partitions,
                         purge::Kinship& kinship) {
-  std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
-  std::erase_if(hosts, [&](const NodeName& host) {
-    return !Holds(record, host) &&
-           (!cluster.directory().Knows(host) || !kinship.MayHaveHeld(record, host));
-  });
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
   (void)co_await ForEach(hosts.size(), kCallsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    host::DescribeReplicas question;
+    bool holds = false;
+    std::map<DbId, const catalog::Database*> records;
+    for (const catalog::Database& record : partitions) {
+      if (Holds(record, hosts[i])) {
+        holds = true;
+        continue;
+      }
+      if (!cluster.directory().Knows(hosts[i]) || !kinship.MayHaveHeld(record, hosts[i])) continue;
+      question.ids.push_back(record.id);
+      records[record.id] = &record;
+    }
+    if (records.empty() && !holds) co_return {};
     Result<host::HostReport> report = co_await cluster.Call(hosts[i], host::DescribeHost{});
-    if (report && !Holds(record, hosts[i])) {
-      const auto replicas = co_await cluster.Call(hosts[i], host::DescribeReplicas{{record.id}});
+    if (report && !question.ids.empty()) {
+      auto replicas = co_await cluster.Call(hosts[i], std::move(question));
       if (!replicas) report = Failure(replicas.error());
-      if (replicas && !replicas->empty())
-        AddIfUncounted(kinship, record, hosts[i], replicas->front());
+      for (const auto& replica : std::move(replicas).value_or(host::DescribeReplicas::Reply{})) {
+        if (records.contains(replica.id))
+          AddIfUncounted(kinship, *records[replica.id], hosts[i], replica);
+      }
     }
     AddIfUnread(kinship, hosts[i], report);
     co_return {};

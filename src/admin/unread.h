@@ -13,7 +13,8 @@ Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const cata
 void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kinship);
 
 // For a survey that asked no host: asks those that hold this one database, or may once have.
-Task<> AskFormerHolders(Cluster& cluster, const catalog::Database& record, purge::Kinship& kinship);
+Task<> AskFormerHolders(Cluster& cluster, std::span<const catalog::Database> partitions,
+                        purge::Kinship& kinship);
 
 // For a host that is about to be removed, and has no replica left. Returns its folders if it has
 // just read them all. Otherwise purges go on naming it.

@@ -19,6 +19,11 @@ bool CouldServeUnseen(const DatabaseView& view) {
   return in_sync.size() > 1 && std::ranges::all_of(in_sync, away);
 }
 
+bool MayHaveGoneOn(const DatabaseView& shown, const DatabaseView& now) {
+  return CouldServeUnseen(now) &&
+         !(CouldServeUnseen(shown) && now.record.config.in_sync == shown.record.config.in_sync);
+}
+
 std::vector<catalog::Node> MayBeServing(Cluster& cluster, const DatabaseView& view) {
   if (!CouldServeUnseen(view)) return {};
   std::vector<catalog::Node> hosts;

@@ -17,6 +17,9 @@ namespace neap::admin {
 // Whether its in-sync replicas could serve with nobody hearing of it. One alone would need etcd.
 [[nodiscard]] bool CouldServeUnseen(const DatabaseView& view);
 
+// Whether it could do so now, and the operator was not asked about those replicas.
+[[nodiscard]] bool MayHaveGoneOn(const DatabaseView& shown, const DatabaseView& now);
+
 // Empty if it surely does not serve.
 [[nodiscard]] std::vector<catalog::Node> MayBeServing(Cluster& cluster, const DatabaseView& view);
 // For a catalog that was lost, where any two hosts may have a database's last record.

@@ -1,5 +1,6 @@
 #include "admin/verify.h"
 
+#include "admin/partitions.h"
 #include "admin/waiting.h"
 
 namespace neap::admin {
@@ -27,6 +28,19 @@ Task<> ShowProgress(Cluster& cluster, NodeName host) {
       }
     }
     co_await io::Sleep(cluster.runtime(), 500ms);
+  }
+}
+
+void Add(Verification& whole, const Verification& one, std::uint32_t number) {
+  for (const std::string& problem : one.problems) {
+    whole.problems.push_back(fmt::format("partition {}: {}", number, problem));
+  }
+  for (const auto& [host, verified] : one.replicas) {
+    host::Verified& sum = whole.replicas[host];
+    sum.files += verified.files;
+    sum.bytes += verified.bytes;
+    std::ranges::copy(verified.problems, std::back_inserter(sum.problems));
+    std::ranges::copy(verified.damaged_files, std::back_inserter(sum.damaged_files));
   }
 }
 
@@ -72,8 +86,7 @@ Task<Verification> VerifyReplicas(Cluster& cluster, DbId id, std::vector<NodeNam
 }
 
 // One that joins during the reading is read next.
-Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
-  NEAP_CO_LET(catalog::Database record, co_await cluster.Find(std::move(name)));
+Task<Result<Verification>> VerifyPartition(Cluster& cluster, catalog::Database record) {
   if (record.origin && record.config.in_sync.empty())
     co_return Fail(ErrorKind::kUnavailable, "'{}' is a copy that has yet to get its data",
                    record.name);
@@ -91,6 +104,24 @@ Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
     if (now) record = *std::move(now);
     NEAP_CO_TRY(StillThere(record));
   }
+}
+
+Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name) {
+  NEAP_CO_LET(const Partitions partitions, co_await FindPartitions(cluster, name));
+  if (!partitions.front().partition || catalog::NumberInName(name))
+    co_return co_await VerifyPartition(cluster, partitions.front());
+  Verification whole;
+  if (const Result<> complete = CheckComplete(partitions); !complete)
+    whole.problems.push_back(complete.error().message);
+  NEAP_CO_TRY(co_await ForEachPartition(partitions.size(), [&](std::size_t i) -> Task<Result<>> {
+    // One that is being split off has nothing to read yet, which is no reason to skip the others.
+    const Result<Verification> one = co_await VerifyPartition(cluster, partitions[i]);
+    if (!one && one.error().kind != ErrorKind::kUnavailable) co_return Failure(one.error());
+    Add(whole, one ? *one : Verification{.problems = {one.error().message}},
+        PartitionNumber(partitions[i]));
+    co_return {};
+  }));
+  co_return whole;
 }
 
 }  // namespace neap::admin

@@ -17,8 +17,11 @@ struct Verification {
   std::vector<std::string> problems;
 };
 
+// Or an ordinary database.
 // Leaves out the replicas that a move is still filling, or has removed meanwhile, if the database
 // has all of its copies without them.
+Task<Result<Verification>> VerifyPartition(Cluster& cluster, catalog::Database record);
+// Each host's figures are summed over the partitions that it has.
 Task<Result<Verification>> VerifyDatabase(Cluster& cluster, std::string name);
 // Leaves out none of these.
 Task<Verification> VerifyReplicas(Cluster& cluster, DbId id, std::vector<NodeName> hosts);

@@ -6,7 +6,7 @@
 
 #include "control/messages.h"
 #include "control/steward.h"
-#include "host/images.h"
+#include "host/copies/images.h"
 
 namespace neap::admin {
 namespace {
@@ -23,7 +23,8 @@ Task<Result<>> CheckMayGetItsData(Cluster& cluster, const DatabaseView& view) {
   const auto gave_up = [&](const NodeName& host) {
     const auto replica = view.replicas.find(host);
     return replica != view.replicas.end() &&
-           replica->second.obstacle.ends_with(host::kSourceDropped);
+           (replica->second.obstacle.ends_with(host::kSourceDropped) ||
+            replica->second.obstacle.ends_with(host::kSourceSplit));
   };
   if (!record.config.in_sync.empty() || !std::ranges::all_of(Members(record), gave_up))
     co_return {};

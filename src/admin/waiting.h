@@ -22,7 +22,8 @@ Task<Result<DatabaseView>> ViewNow(Cluster& cluster, DbId id);
 // A remark to end a message with, which changes as paced work goes on. It may be empty.
 [[nodiscard]] std::string BytesToGo(const DatabaseView& view);
 
-// Until nothing is outstanding, and `primary`, if given, is the primary.
+// Until nothing is outstanding, and `primary`, if given, is the primary. Otherwise any member
+// will do as primary while the preferred one is not to lead.
 Task<Result<catalog::Database>> AwaitServing(Cluster& cluster, DbId id,
                                              std::optional<NodeName> primary = std::nullopt);
 

@@ -11,10 +11,13 @@
 namespace neap::catalog {
 
 struct Backup {
+  static constexpr std::size_t kFieldsInV5 = 4;
+
   std::uint64_t phase_seed = 0;  // Which a restored database shares with the one in the backup.
   std::string database;
   std::string place;
-  Instant begun{};  // The latest to that place.
+  Instant begun{};         // The latest to that place.
+  bool destroyed = false;  // On an operator's word.
 };
 
 // The place that stands for any other backups of a database that the catalog has no

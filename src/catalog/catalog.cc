@@ -4,9 +4,11 @@
 
 #include <charconv>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
 #include "catalog/mirror.h"
+#include "catalog/record_writes.h"
 
 namespace neap::catalog {
 namespace {
@@ -55,6 +57,8 @@ void AddMissingHolders(Database& database) {
   }
 }
 
+}  // namespace
+
 void NotePredecessor(Database& database, const Database& dropped) {
   constexpr std::size_t kMostPredecessors = 8;
   database.predecessors = dropped.predecessors;
@@ -62,7 +66,6 @@ void NotePredecessor(Database& database, const Database& dropped) {
   database.predecessors.resize(std::min(database.predecessors.size(), kMostPredecessors));
 }
 
-// The record under its own key and under each holder's, and no longer under a former holder's.
 std::vector<Item> Writes(const Database& next, const std::vector<Holder>& former) {
   const std::string value = layout::ToValue(next);
   std::vector<Item> writes{{layout::DatabaseKey(next.id), value}};
@@ -74,8 +77,6 @@ std::vector<Item> Writes(const Database& next, const std::vector<Holder>& former
   }
   return writes;
 }
-
-}  // namespace
 
 template <class Record>
 Task<Result<std::optional<Record>>> Catalog::Read(std::string key) {
@@ -154,7 +155,30 @@ Task<Result<>> Catalog::CheckLife(std::string life) {
 }
 
 Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus::Value life) {
+  return CreateIf(std::move(database), std::move(life), {}, {});
+}
+
+Task<Result<Catalog::Swapped>> Catalog::CreateChild(Database child, Database first,
+                                                    Database parent) {
+  NEAP_CHECK(child.partition && first.partitioning && !first.dropped && !parent.dropped);
+  std::vector<Item> unchanged{{layout::DatabaseKey(first.id), layout::ToValue(first)},
+                              {layout::DatabaseKey(parent.id), layout::ToValue(parent)}};
+  std::vector<SlotSet>& map = first.partitioning->slots;
+  map.resize(std::max<std::size_t>(map.size(), child.partition->number + 1));
+  ++first.version;
+  return CreateIf(std::move(child), {}, std::move(unchanged), Writes(first, {}));
+}
+
+Task<Result<Catalog::Swapped>> Catalog::CreateIf(Database database, io::Consensus::Value life,
+                                                 std::vector<Item> unchanged,
+                                                 std::vector<Item> also) {
   if (database.version == 0 && runtime_.format() >= Format::kV4) database.former_holders.emplace();
+  // See EndCreation, in catalog/partition_records.h.
+  std::optional<Item> creating;
+  if (database.version == 0 && database.partition && unchanged.empty()) {
+    creating = {layout::CreationKey(database.partition->first),
+                std::string(layout::kMagicAndVersion)};
+  }
   ++database.version;
   AddMissingHolders(database);
   // A name outlives its database, so a delayed try can never find it free a second time.
@@ -163,9 +187,13 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus:
              {}};
   // Its name may have passed on since, or never have been put back, while its tombstone stays.
   std::vector<Item> conditions{{layout::DatabaseKey(database.id), {}}};
+  conditions.insert(conditions.end(), unchanged.begin(), unchanged.end());
   if (life) conditions.push_back({layout::kLife, life});
+  if (creating && !database.partitioning) conditions.push_back(*creating);
   while (true) {
     std::vector<Item> writes = Writes(database, {});
+    writes.insert(writes.end(), also.begin(), also.end());
+    if (creating && database.partitioning) writes.push_back(*creating);
     if (!database.dropped) writes.push_back({guard.key, layout::ToValue(database.id)});
     NEAP_CO_LET(auto swapped, co_await consensus_.SwapIf(conditions, guard, writes));
     if (swapped.applied) co_return Swapped{true, std::move(database)};
@@ -173,11 +201,27 @@ Task<Result<Catalog::Swapped>> Catalog::Create(Database database, io::Consensus:
     NEAP_CO_LET(auto own, co_await Read<Database>(layout::DatabaseKey(database.id)));
     if (own) co_return Swapped{false, *std::move(own)};
     if (database.dropped) continue;
+    if (!unchanged.empty() && swapped.found == guard.value)
+      co_return Fail(ErrorKind::kUnavailable, "a record changed as {} was added", database.name);
+    if (creating && !database.partitioning) {
+      NEAP_CO_LET(const auto open, co_await consensus_.Get(creating->key));
+      if (!open) {
+        co_return Fail(ErrorKind::kInvalid,
+                       "{} can't be added: its database was dropped, or the catalog was lost while "
+                       "that was being created. Drop it, and begin again",
+                       database.name);
+      }
+    }
     guard.value = std::move(swapped.found);
     if (!guard.value) continue;
     NEAP_CO_LET(const DbId id, layout::FromValue<DbId>(guard.key, *guard.value));
     NEAP_CO_LET(Database owner, co_await Get(id));
     if (id == database.id || !owner.dropped) co_return Swapped{false, std::move(owner)};
+    // A rewind has promised the name to its copy.
+    if (const std::optional<DbId> heir = owner.archiving.replaced_by; heir && heir != database.id) {
+      NEAP_CO_LET(auto copy, co_await Read<Database>(layout::DatabaseKey(*heir)));
+      if (copy && !copy->dropped) co_return Swapped{false, *std::move(copy)};
+    }
     NotePredecessor(database, owner);
   }
 }

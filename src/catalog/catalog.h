@@ -64,6 +64,9 @@ class Catalog {
   // one is returned: if its id is the same, an earlier try applied. It never replaces a record.
   // With a `life`, it fails with kInvalid if the catalog has been lost since that was read.
   Task<Result<Swapped>> Create(Database database, io::Consensus::Value life = {});
+  // Adds a split's child, and its place in the first's map, if these two records are still as they
+  // are given. So none appears after a drop, or misses a change to its parent.
+  Task<Result<Swapped>> CreateChild(Database child, Database first, Database parent);
   // Something that only this catalog has, and none that follows its loss.
   Task<Result<std::string>> Life();
   Task<Result<>> CheckLife(std::string life);
@@ -147,6 +150,10 @@ class Catalog {
   Task<Result<>> ReplaceController(NodeName current, NodeName next);
 
  private:
+  // As Create. Fails with kUnavailable unless `unchanged` are, and makes the `also` writes too.
+  Task<Result<Swapped>> CreateIf(Database database, io::Consensus::Value life,
+                                 std::vector<io::Consensus::Item> unchanged,
+                                 std::vector<io::Consensus::Item> also);
   template <class Record>
   Task<Result<std::optional<Record>>> Read(std::string key);
   // A missing key reads as the default, and is written even if that is left as it is.

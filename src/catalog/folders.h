@@ -1,4 +1,4 @@
-// catalog/folders.h: the data folders that each host last ran on. See host/roll_call.h.
+// catalog/folders.h: the data folders that each host last ran on. See host/custody/roll_call.h.
 #pragma once
 
 #include <cstdint>

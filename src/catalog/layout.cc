@@ -13,6 +13,7 @@ std::string WithId(std::string_view prefix, DbId id) {
 
 std::string DatabaseKey(DbId id) { return WithId(kDatabases, id); }
 std::string SourceKey(DbId id) { return WithId("neap/source/", id); }
+std::string CreationKey(DbId first_partition) { return WithId("neap/creating/", first_partition); }
 std::string NameKey(std::string_view name) { return fmt::format("{}{}", kNames, name); }
 std::string NodeKey(const NodeName& name) { return kNodes + name; }
 std::string HostPrefix(const NodeName& host) { return fmt::format("neap/host/{}/", host); }

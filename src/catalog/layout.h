@@ -36,6 +36,7 @@ inline constexpr const char* kUpgraded = "neap/upgraded";
 
 [[nodiscard]] std::string DatabaseKey(DbId id);
 [[nodiscard]] std::string SourceKey(DbId id);
+[[nodiscard]] std::string CreationKey(DbId first_partition);
 [[nodiscard]] std::string NameKey(std::string_view name);
 [[nodiscard]] std::string NodeKey(const NodeName& name);
 [[nodiscard]] std::string HostPrefix(const NodeName& host);

@@ -13,6 +13,8 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "catalog/archive.h"
+#include "catalog/live_import.h"
 #include "engine/settings.h"
 #include "schedule/office_hours.h"
 
@@ -108,6 +110,34 @@ struct LossTerms {
   bool operator==(const LossTerms&) const = default;
 };
 
+// What the record of each partition of a database has. See catalog/partitions.h.
+struct Partition {
+  DbId first{};  // The id of partition 0, which stands for the whole database.
+  std::uint32_t number = 0;
+  // Counts the changes to what all partitions have in common: passwords, families and settings.
+  std::uint64_t edition = 0;
+  // The limits of the whole database. Those in this record's settings are its share of them.
+  std::uint64_t max_bytes = 0;
+  std::uint64_t max_operations_per_s = 0;
+  // The partition that it is being split from. It has no data of its own until this is cleared.
+  std::optional<std::uint32_t> parent;
+
+  bool operator==(const Partition&) const = default;
+};
+
+// What only the record of partition 0 has.
+struct Partitioning {
+  // By partition's number. It tells where to send a key, but the partition's manifest decides.
+  std::vector<SlotSet> slots;
+  bool created = false;  // Each of the partitions that it began with has got its record.
+  // It splits until it has this many and, if `automatic`, wherever one is larger than that size.
+  std::uint32_t wanted = 0;
+  bool automatic = false;
+  std::uint64_t partition_bytes = 256 * std::uint64_t{kGiB};
+
+  bool operator==(const Partitioning&) const = default;
+};
+
 struct Database {
   static constexpr std::size_t kFieldsInV1 = 13;
   static constexpr std::size_t kFieldsInV2 = 16;
@@ -147,6 +177,14 @@ struct Database {
 
   // Absent unless it is sure to have them all, so then any folder may have held the database.
   std::optional<std::vector<FormerHolder>> former_holders;
+
+  // Both are absent from an ordinary database.
+  std::optional<Partition> partition;
+  std::optional<Partitioning> partitioning;
+
+  Archiving archiving;
+  // Until an operator finishes it, tenants may only read.
+  std::optional<LiveImport> live_import;
 
   std::optional<PurgeProof> last_proved;
 
@@ -215,6 +253,7 @@ struct Start {
 
 struct ClusterSettings {
   static constexpr std::size_t kFieldsInV1 = 5;
+  static constexpr std::size_t kFieldsInV5 = 7;
 
   engine::Settings defaults;  // For new databases: interval, slice size, compression and limits.
   std::uint32_t replicas = 3;
@@ -223,6 +262,8 @@ struct ClusterSettings {
   Duration replace_after = 10min;        // How long a host may be away and keep its replicas.
   std::uint64_t version = 0;             // From format 2 on, it rises with each change.
   std::optional<schedule::OfficeHours> office_hours;
+  std::optional<Archive> archive;
+  std::vector<FormerArchive> former_archives;
 
   // Up to version 0.5, `replicas` could be 1.
   [[nodiscard]] std::uint32_t ReplicasOfNew() const { return std::max(replicas, kLeastReplicas); }

@@ -12,6 +12,7 @@ neap_part(cli USES
   neap_model
   neap_load
   neap_host
+  neap_objects
   neap_os
   neap_pool
 )

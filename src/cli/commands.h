@@ -15,11 +15,16 @@ void AddServeCommands(CLI::App& neap);
 // Operating.
 void AddDbCommands(CLI::App& neap);
 void AddDbCopyCommands(CLI::App& db);
+void AddDbRewindCommand(CLI::App& db);
+void AddDbTransferCommands(CLI::App& db);
 void AddDbViewCommands(CLI::App& db);
+void AddArchiveCommands(CLI::App& neap);
 void AddHostCommands(CLI::App& neap);
 void AddPoolCommands(CLI::App& neap);
 void AddStatusCommand(CLI::App& neap);
 void AddDiagnoseCommands(CLI::App& neap);
+void AddTopCommand(CLI::App& neap);
+void AddUsageCommand(CLI::App& neap);
 void AddForecastCommand(CLI::App& neap);
 void AddDashboardCommand(CLI::App& neap);
 void AddRewritesCommand(CLI::App& neap);

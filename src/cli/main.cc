@@ -21,10 +21,13 @@ void AddCommands(CLI::App& neap) {
 
   // Operating.
   AddDbCommands(neap);
+  AddArchiveCommands(neap);
   AddHostCommands(neap);
   AddPoolCommands(neap);
   AddStatusCommand(neap);
   AddDiagnoseCommands(neap);
+  AddTopCommand(neap);
+  AddUsageCommand(neap);
   AddForecastCommand(neap);
   AddDashboardCommand(neap);
   AddRewritesCommand(neap);

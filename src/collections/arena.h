@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/meter.h"
+#include "collections/scratch.h"
 
 namespace neap::collections {
 
@@ -45,8 +46,8 @@ class Arena {
  private:
   Meter* meter_;
   std::size_t paid_bytes_ = 0;
-  std::forward_list<std::string> copies_;
-  absl::InlinedVector<Bytes, 4> shared_;
+  std::forward_list<ScratchString, ScratchAllocator<ScratchString>> copies_;
+  absl::InlinedVector<Bytes, 4, ScratchAllocator<Bytes>> shared_;
 };
 
 }  // namespace neap::collections

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/checksum.h"
+#include "collections/field_expiry.h"
 #include "collections/stored_members.h"
 
 namespace neap::collections {
@@ -15,12 +16,13 @@ constexpr std::uint64_t Rounded(std::uint64_t hash) { return hash - (hash % 10);
 
 constexpr std::size_t kStepCost = kOperationCost / 4;
 constexpr std::size_t kPageKeys = 1024;
+constexpr std::size_t kKeptBufferBytes = 16 * kKiB;
 
 std::uint64_t HashOf(std::string_view member) { return Checksum(member) >> kSpareBits; }
 
-std::string MemberKey(std::string_view prefix, char mark, std::uint64_t number,
-                      std::string_view rest) {
-  std::string key;
+ScratchString MemberKey(std::string_view prefix, char mark, std::uint64_t number,
+                        std::string_view rest) {
+  ScratchString key;
   key.reserve(prefix.size() + 1 + kNumberBytes + rest.size());
   key.append(prefix).append(1 + kNumberBytes, mark);
   boost::endian::store_big_u48(reinterpret_cast<unsigned char*>(&key[prefix.size() + 1]), number);
@@ -54,21 +56,27 @@ Result<> Collection::Load(std::optional<engine::Value> value) {
   }
   id_ = head.id;
   if (id_) prefix_ = engine::PrefixOf(*id_);
+  if (id_ && type_ == Type::kHash && !root_.items.empty()) {
+    if (const auto expiring = ExpiringHead::Of(*value)) last_expiry_ = expiring->fields.last;
+    value = WithKeysExpiry(*std::move(value));
+    root_.items.clear();
+  }
   expiry_ = value->own_expiry();
   renews_ = transaction_.Renews(name_.family, *value);
   existed_ = true;
+  stored_head_ = value->bytes.view();
   arena_.Keep(std::move(value->bytes));
   if (!arena_.Pay(root_.items.size() * sizeof(Item))) return Meter::Starved();
   return {};
 }
 
-Task<Result<>> Collection::Pace(std::size_t cost) {
+Collection::Paced Collection::Pace(std::size_t cost) {
   Meter& meter = transaction_.meter();
   meter.Spend(kStepCost + cost);
-  if (meter.starved()) co_return Meter::Starved();
-  if (transaction_.written_bytes() > written_before_ + kMaxWrittenBytes) co_return WritesTooMuch();
-  if (meter.MustRest()) co_await meter.Rest();
-  co_return {};
+  if (meter.starved()) return {Meter::Starved()};
+  if (transaction_.written_bytes() > written_before_ + kMaxWrittenBytes) return {WritesTooMuch()};
+  if (meter.MustRest()) return {.rest = meter.Rest()};
+  return {};
 }
 
 Result<> Collection::CheckSizes(const Item& item) {
@@ -98,21 +106,41 @@ Task<Result<>> Collection::Enlarge() {
   co_return {};
 }
 
-std::string Collection::PageKey(std::uint64_t page) const {
+ScratchString Collection::PageKey(std::uint64_t page) const {
   return MemberKey(prefix_, kPageMark, page, {});
 }
 
 Task<Result<std::optional<engine::Value>>> Collection::ReadPage(std::uint64_t page) {
-  const std::string key = PageKey(page);
+  const ScratchString key = PageKey(page);
   co_return co_await transaction_.Get(transaction_.hidden_family(), key);
 }
 
-void Collection::WritePage(std::uint64_t page, const Node& node) {
-  std::string stored;
-  stored.reserve(node.size_bytes() + sizeof(Node));
-  Encoder encoder(stored);
-  node.Put(encoder);
-  transaction_.Put(transaction_.hidden_family(), PageKey(page), stored, std::nullopt);
+void Collection::Write(FamilyIndex family, table::Entry entry, std::string_view prefix,
+                       Node& node) {
+  // Nothing here suspends, so all of a thread's commands can share these.
+  thread_local std::string encoded;
+  thread_local std::string scratch;
+  bool patched = false;
+  if (node.stored.size() >= engine::kLeastPatchedBytes) {
+    engine::PatchBuilder builder(node.stored, encoded);
+    node.Patch(builder, prefix, scratch);
+    entry.value = builder.patch();
+    patched = transaction_.Patch(family, entry, std::exchange(node.stored, {}));
+  }
+  if (!patched) {
+    encoded.reserve(prefix.size() + node.size_bytes() + kNumberBytes);
+    Encoder encoder(encoded.assign(prefix));
+    node.Put(encoder);
+    entry.value = encoded;
+    transaction_.Put(family, entry);
+  }
+  for (std::string* buffer : {&encoded, &scratch}) {
+    if (buffer->capacity() > kKeptBufferBytes) std::string().swap(*buffer);
+  }
+}
+
+void Collection::WritePage(std::uint64_t page, Node& node) {
+  Write(transaction_.hidden_family(), {.key = PageKey(page)}, {}, node);
 }
 
 void Collection::DeletePage(std::uint64_t page) {
@@ -122,7 +150,7 @@ void Collection::DeletePage(std::uint64_t page) {
 Task<Result<std::vector<std::uint64_t>>> Collection::ListPages() {
   std::vector<std::uint64_t> pages;
   engine::KeyRange rest{{}, prefix_ + static_cast<char>(kPageMark + 1)};
-  for (std::optional<std::string> next = PageKey(0); next;) {
+  for (std::optional<std::string> next(PageKey(0)); next;) {
     rest.start = *std::move(next);
     NEAP_CO_LET(engine::Page found, co_await transaction_.Scan(transaction_.hidden_family(), rest,
                                                                kPageKeys, engine::Contents::kKeys));
@@ -135,24 +163,27 @@ Task<Result<std::vector<std::uint64_t>>> Collection::ListPages() {
   co_return pages;
 }
 
-std::string Collection::IndexKey(std::uint64_t hash, std::string_view member) const {
+ScratchString Collection::IndexKey(std::uint64_t hash, std::string_view member) const {
   return MemberKey(prefix_, kIndexMark, hash, member);
+}
+
+ScratchString Collection::IndexKey(std::string_view member) const {
+  return IndexKey(HashOf(member), member);
 }
 
 Task<Result<std::optional<Bytes>>> Collection::LookUp(std::string_view member) {
   if (member.size() > kMaxMemberBytes) co_return std::nullopt;
-  const std::string key = IndexKey(HashOf(member), member);
+  const ScratchString key = IndexKey(member);
   NEAP_CO_LET(auto value, co_await transaction_.Get(transaction_.hidden_family(), key));
   co_return value ? std::optional(std::move(value->bytes)) : std::nullopt;
 }
 
 void Collection::Index(const Item& item) {
-  transaction_.Put(transaction_.hidden_family(), IndexKey(HashOf(item.key), item.key), item.value,
-                   std::nullopt);
+  transaction_.Put(transaction_.hidden_family(), IndexKey(item.key), item.value, std::nullopt);
 }
 
 void Collection::Unindex(std::string_view member) {
-  transaction_.Delete(transaction_.hidden_family(), IndexKey(HashOf(member), member));
+  transaction_.Delete(transaction_.hidden_family(), IndexKey(member));
 }
 
 Task<Result<std::uint64_t>> Collection::ScanIndex(std::uint64_t cursor, std::uint64_t count,
@@ -160,7 +191,7 @@ Task<Result<std::uint64_t>> Collection::ScanIndex(std::uint64_t cursor, std::uin
   if (cursor > (UINT64_MAX >> kSpareBits)) co_return 0;
   const std::size_t hash_at = prefix_.size() + 1;
   engine::KeyRange rest{{}, prefix_ + static_cast<char>(kIndexMark + 1)};
-  for (std::optional<std::string> next = IndexKey(cursor, {}); next;) {
+  for (std::optional<std::string> next(IndexKey(cursor, {})); next;) {
     rest.start = *std::move(next);
     NEAP_CO_LET(engine::Page page,
                 co_await transaction_.Scan(transaction_.hidden_family(), rest,
@@ -189,14 +220,14 @@ Result<> Collection::SaveHead(bool empty) {
     return {};
   }
   NEAP_TRY(CheckKey(name_.key));
-  std::string stored;
-  stored.reserve(root_.size_bytes() + sizeof(Node));
-  Encoder encoder(stored);
-  encoder.Put(engine::Head{static_cast<std::uint8_t>(type_), id_});
-  encoder.Put(counter_);
-  root_.Put(encoder);
-  transaction_.Put(name_.family,
-                   {.key = name_.key, .value = stored, .expiry = expiry_, .typed = true});
+  if (last_expiry_) {
+    PutHead(transaction_, name_, {id(), counter_, {*last_expiry_}}, expiry_);
+    return {};
+  }
+  std::string prefix = Encode(engine::Head{static_cast<std::uint8_t>(type_), id_});
+  Encoder(prefix).Put(counter_);
+  root_.stored = std::exchange(stored_head_, {});
+  Write(name_.family, {.key = name_.key, .expiry = expiry_, .typed = true}, prefix, root_);
   return {};
 }
 

@@ -44,8 +44,20 @@ class Collection {
   Task<Result<>> CheckMended();
 
  protected:
+  // It is awaited as a Task<Result<>> is, but needs no coroutine unless there is a rest to take.
+  struct [[nodiscard]] Paced {
+    [[nodiscard]] bool await_ready() const { return !rest; }
+    std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+      return rest ? rest->await_suspend(caller) : caller;
+    }
+    Result<> await_resume() { return std::move(result); }
+
+    Result<> result;
+    std::optional<Task<>> rest;
+  };
+
   // Counts one step of work, and rests if it is time to.
-  Task<Result<>> Pace(std::size_t cost = 0);
+  Paced Pace(std::size_t cost = 0);
   [[nodiscard]] static Result<> CheckSizes(const Item& item);
   [[nodiscard]] Item Keep(const Item& item) {
     return {arena_.Keep(item.key), arena_.Keep(item.value)};
@@ -53,8 +65,9 @@ class Collection {
 
   // Gives it an id, which all that follows needs.
   Task<Result<>> Enlarge();
+  [[nodiscard]] engine::CollectionId id() const { return id_.value_or(engine::CollectionId{}); }
   Task<Result<std::optional<engine::Value>>> ReadPage(std::uint64_t page);
-  void WritePage(std::uint64_t page, const Node& node);
+  void WritePage(std::uint64_t page, Node& node);
   void DeletePage(std::uint64_t page);
   // The numbers of all that are stored, in order.
   Task<Result<std::vector<std::uint64_t>>> ListPages();
@@ -62,6 +75,7 @@ class Collection {
   // The index finds a member by its name. It is in the order of the names' hashes, so a hash is a
   // cursor that works anywhere, and a random one leads to a random member.
   Task<Result<std::optional<Bytes>>> LookUp(std::string_view member);
+  [[nodiscard]] ScratchString IndexKey(std::string_view member) const;
   void Index(const Item& item);
   void Unindex(std::string_view member);
   // Visits `count` members or more from the cursor on, and returns the next. Zero begins and ends.
@@ -75,12 +89,17 @@ class Collection {
   engine::Transaction& transaction_;
   Arena arena_;
   Node root_;
-  // Stored in the head: the last page number that a tree has used, or the size of a large table.
+  // Stored in the head: the last page number that a tree has used, or how many of a large table's
+  // members have no expiry.
   std::uint64_t counter_ = 0;
+  // For a hash that may have fields that expire: none does so later. See field_expiry.h.
+  std::optional<engine::Expiry> last_expiry_;
 
  private:
-  [[nodiscard]] std::string PageKey(std::uint64_t page) const;
-  [[nodiscard]] std::string IndexKey(std::uint64_t hash, std::string_view member) const;
+  // The entry's value is `prefix` and then the node. Only what has changed is logged, if it can be.
+  void Write(FamilyIndex family, table::Entry entry, std::string_view prefix, Node& node);
+  [[nodiscard]] ScratchString PageKey(std::uint64_t page) const;
+  [[nodiscard]] ScratchString IndexKey(std::uint64_t hash, std::string_view member) const;
 
   Name name_;
   Type type_;
@@ -88,6 +107,7 @@ class Collection {
   std::optional<engine::CollectionId> id_;
   std::string prefix_;  // Of its members' keys.
   std::optional<engine::Expiry> expiry_;
+  std::string_view stored_head_;  // The root may have been a page since.
   bool renews_ = false;
   bool existed_ = false;
 };

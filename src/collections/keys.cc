@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "collections/field_expiry.h"
 
 namespace neap::collections {
 namespace {
@@ -18,6 +19,12 @@ void PutOwner(engine::Transaction& transaction, engine::CollectionId id, Name na
 
 // A TTL that came from its family stays unless its new family has one to give it.
 void PutValue(engine::Transaction& transaction, Name name, const engine::Value& value) {
+  if (const auto head = ExpiringHead::Of(value)) {
+    const engine::Value key = WithKeysExpiry(value);
+    if (!key.by_family || transaction.HasTtl(name.family))
+      return PutHead(transaction, name, *head, key.own_expiry());
+    return PutHeadAsItIs(transaction, name, *head);
+  }
   table::Entry entry{name.key, value.bytes.view(), value.own_expiry(), false, value.typed};
   if (value.by_family && !transaction.HasTtl(name.family)) {
     entry.expiry = value.expiry;
@@ -111,14 +118,21 @@ Task<Result<>> Copy(engine::Transaction& transaction, const engine::Value& value
            {Bytes(Encode(head).append(decoder.rest())), value.expiry, true, value.by_family});
 
   const std::string prefix = engine::PrefixOf(id);
+  const bool members_expire = ExpiringHead::Of(value).has_value();
   engine::KeyRange rest = engine::MembersOf(*source);
   for (std::optional<std::string> next = rest.start + '\0'; next;) {
     rest.start = *std::move(next);
     NEAP_CO_LET(engine::Page page, co_await transaction.Scan(hidden, rest, kPageKeys,
                                                              engine::Contents::kKeysAndValues));
     for (const auto& [key, member] : page.items) {
+      std::optional<engine::Expiry> expiry;
+      if (members_expire) {
+        NEAP_CO_LET(const auto whole, co_await transaction.Get(hidden, key.view()));
+        if (!whole) co_return Incomplete();
+        expiry = whole->expiry;
+      }
       transaction.Put(hidden, prefix + std::string(key.view().substr(prefix.size())), member.view(),
-                      std::nullopt);
+                      expiry);
     }
     if (transaction.written_bytes() - written_before > kMaxWrittenBytes) co_return WritesTooMuch();
     next = std::move(page.next);

@@ -237,7 +237,9 @@ Task<Result<std::vector<FileId>>> AnnounceLoss(engine::Engine& engine,
 Task<Result<std::uint64_t>> MendAll(io::Runtime& runtime, engine::Engine& engine) {
   Round round(runtime, engine);
   NEAP_CO_TRY(co_await round.Run());
-  const auto end = [](engine::Transaction& transaction) -> Task<Result<>> {
+  const auto end = [&engine](engine::Transaction& transaction) -> Task<Result<>> {
+    // The child must find the announcement, since its collections were hidden from the round.
+    if (engine.ceding()) co_return Fail(ErrorKind::kUnavailable, "it is being split");
     NEAP_CO_LET(const auto unmended,
                 co_await transaction.Get(transaction.hidden_family(), kUnmendedKey));
     if (unmended) transaction.Delete(transaction.hidden_family(), kUnmendedKey);

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "collections/scratch.h"
+#include "engine/patch.h"
 
 namespace neap::collections {
 
@@ -29,10 +31,14 @@ struct Node {
   void Put(Encoder& encoder) const;
   // Takes all that is left.
   void Get(Decoder& decoder);
+  // Turns `stored` into `prefix` and then this node. It reuses `scratch`.
+  void Patch(engine::PatchBuilder& builder, std::string_view prefix, std::string& scratch) const;
 
   std::uint8_t height = 0;  // Zero in a leaf.
-  std::vector<Item> items;
+  ScratchVector<Item> items;
   bool changed = false;  // Since it was read.
+  // The value of its head or page, if that is known. Items that are as they were point into it.
+  std::string_view stored;
 };
 
 }  // namespace neap::collections

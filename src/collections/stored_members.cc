@@ -1,5 +1,6 @@
 #include "collections/stored_members.h"
 
+#include "collections/field_expiry.h"
 #include "collections/node.h"
 
 namespace neap::collections {
@@ -28,6 +29,8 @@ Result<> VisitNode(Type type, Decoder& decoder, MemberVisitor visit) {
 
 Result<> VisitMembersInHead(std::string_view value, MemberVisitor visit) {
   const Bytes bytes(nullptr, value);
+  // Its only item says when its fields expire.
+  if (ExpiringHead::Of({.bytes = bytes, .typed = true})) return {};
   Decoder decoder(bytes);
   const Type type{decoder.Take<engine::Head>().type};
   std::ignore = decoder.Take<std::uint64_t>();  // The counter.

@@ -15,7 +15,7 @@ namespace neap::collections {
 
 // These follow an id in the hidden family.
 inline constexpr char kIndexMark = 'i';
-inline constexpr char kPageMark = 'p';
+using engine::kPageMark;
 // Of a page's number and of a hash. JavaScript clients keep a cursor in a double.
 inline constexpr std::size_t kNumberBytes = 6;
 inline constexpr std::size_t kScoreBytes = sizeof(double);

@@ -14,8 +14,6 @@ constexpr char kInGroupMark = 'b';
 constexpr char kConsumerMark = 'c';
 constexpr char kOwnedMark = 'o';
 constexpr char kPendingMark = 'p';
-// The summary changes with each new entry, and so mostly shares its page.
-constexpr std::string_view kSummaryKey = "s";
 
 constexpr std::size_t kIdBytes = 2 * sizeof(std::uint64_t);
 

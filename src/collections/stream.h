@@ -76,6 +76,8 @@ class Stream : private Tree {
 
   // Of a group or a consumer.
   static constexpr std::size_t kMaxNameBytes = kKiB;
+  // The summary changes with each new entry, and so mostly shares its page.
+  static constexpr std::string_view kSummaryKey = "s";
 
   using Tree::At;
   using Tree::CheckMended;

@@ -33,11 +33,11 @@ Task<Result<std::optional<Bytes>>> Table::Find(std::string_view key) {
   co_return found == root_.items.end() ? std::nullopt : std::optional(Bytes(nullptr, found->value));
 }
 
-Task<Result<bool>> Table::Put(Item item) {
+Task<Result<bool>> Table::PutLasting(Item item) {
   NEAP_CO_TRY(CheckSizes(item));
   NEAP_CO_TRY(co_await Pace(root_.items.size()));
   Touch();
-  std::vector<Item>& items = root_.items;
+  ScratchVector<Item>& items = root_.items;
   if (!large()) {
     const auto found = std::ranges::find(items, item.key, &Item::key);
     const bool added = found == items.end();
@@ -83,7 +83,7 @@ Task<Result<>> Table::Spill() {
   co_return {};
 }
 
-Task<Result<bool>> Table::Erase(std::string_view key) {
+Task<Result<bool>> Table::EraseLasting(std::string_view key) {
   NEAP_CO_LET(const auto old, co_await Find(key));
   if (!old) co_return false;
   root_.changed = true;
@@ -101,6 +101,7 @@ Task<Result<>> Table::ForEach(engine::Contents contents, Visitor visit) {
     std::ignore = std::ranges::all_of(root_.items, visit);
     co_return {};
   }
+  if (!counted()) NEAP_CO_TRY(co_await Count());
   std::uint64_t left = size();
   bool wanted = true;
   const auto visit_counted = [&](const Item& item) { return (wanted = visit(item)) && --left > 0; };
@@ -110,6 +111,7 @@ Task<Result<>> Table::ForEach(engine::Contents contents, Visitor visit) {
 }
 
 Task<Result<>> Table::Recount() {
+  if (last_expiry_) co_return co_await RecountCohorts();
   std::uint64_t members = 0;
   NEAP_CO_TRY(co_await ScanIndex(0, UINT64_MAX, engine::Contents::kKeys,
                                  [&](const Item&) { return ++members > 0; }));
@@ -169,8 +171,9 @@ Task<Result<std::vector<Item>>> Table::SampleByCursors(std::uint64_t count) {
 }
 
 Task<Result<std::vector<Item>>> Table::Sample(std::uint64_t count, engine::Contents contents) {
+  if (!counted()) NEAP_CO_TRY(co_await Count());
   count = std::min(count, size());
-  std::vector<Item> items = root_.items;
+  std::vector<Item> items(root_.items.begin(), root_.items.end());
   if (large() && count > 0) {
     const bool most = size() <= (2 * count) + (kSpareSamples * std::min(count, kMostCursors)) + 1;
     NEAP_CO_LET(items, co_await (most ? SampleFromAll(count) : SampleByCursors(count)));

@@ -1,24 +1,49 @@
 #include "collections/tree.h"
 
 #include <algorithm>
+#include <span>
 
 namespace neap::collections {
 namespace {
 
-// A write logs a page at each level. Smaller pages make that less, and a long read slower.
+// A page's first change after a flush logs all of it. Smaller pages make that less, and a long read
+// slower.
 constexpr std::size_t kPageBytes = 768;
 constexpr std::size_t kLoneLeafBytes = 2 * kPageBytes;
+// Long keys would make a tree deep, and each level costs a write a lookup and a patch. So a page of
+// nothing but keys may be larger while they are few. See journal/logged-edits.md.
+constexpr std::size_t kFewKeys = 16;
+constexpr std::size_t kPageOfKeysBytes = 2 * kKiB;
+// A list has no keys, and a write goes through all the items of each page above its leaf.
+constexpr std::size_t kMostChildren = 48;
+
+std::size_t MostBytes(const Node& node) {
+  const auto only_key = [](const Item& item) { return item.value.empty(); };
+  const bool few_keys = node.items.size() <= kFewKeys && std::ranges::all_of(node.items, only_key);
+  return few_keys ? kPageOfKeysBytes : kPageBytes;
+}
 
 // A large item has a leaf to itself. Above the leaves, each half must have two items.
 bool MustSplit(const Node& node) {
-  return node.items.size() > (node.height == 0 ? 1 : 3) && node.size_bytes() > kPageBytes;
+  if (node.height > 0 && node.items.size() > kMostChildren) return true;
+  return node.items.size() > (node.height == 0 ? 1 : 3) && node.size_bytes() > MostBytes(node);
 }
 
-auto Nth(std::vector<Item>& items, std::size_t at) {
+bool IsChild(const Node& node, const Node& parent, std::size_t at) {
+  return node.height + 1 == parent.height && !node.items.empty() &&
+         node.count() == parent.items[at].count;
+}
+
+auto Nth(ScratchVector<Item>& items, std::size_t at) {
   return items.begin() + static_cast<std::ptrdiff_t>(at);
 }
 
 }  // namespace
+
+Node* Tree::Loaded(const Node& parent, std::size_t at) {
+  const auto found = pages_.find(parent.items[at].page);
+  return found != pages_.end() && IsChild(found->second, parent, at) ? &found->second : nullptr;
+}
 
 Task<Result<Node*>> Tree::Child(const Node& parent, std::size_t at, Node* spare,
                                 Bytes* spare_bytes) {
@@ -38,13 +63,12 @@ Task<Result<Node*>> Tree::Child(const Node& parent, std::size_t at, Node* spare,
     if (spare != nullptr) {
       *spare_bytes = std::move(stored->bytes);
     } else {
+      node->stored = stored->bytes.view();
       arena_.Keep(std::move(stored->bytes));
       arena_.Pay(node->items.capacity() * sizeof(Item));
     }
   }
-  if (node->height + 1 != parent.height || node->items.empty() || node->count() != item.count) {
-    co_return Incomplete();
-  }
+  if (!IsChild(*node, parent, at)) co_return Incomplete();
   co_return node;
 }
 
@@ -63,7 +87,11 @@ Task<Result<Tree::Path>> Tree::Descend(std::uint64_t rank, std::uint8_t height) 
     }
     path.steps.push_back({node, at});
     if (node->height <= height) break;
-    NEAP_CO_LET(node, co_await Child(*node, at));
+    Node* child = Loaded(*node, at);
+    if (child == nullptr) {
+      NEAP_CO_LET(child, co_await Child(*node, at));
+    }
+    node = child;
   }
   path.offset = rank;
   co_return path;
@@ -74,11 +102,14 @@ Task<Result<Tree::Position>> Tree::Find(std::string_view key) {
   Position position;
   const Node* node = &root_;
   while (node->height > 0) {
-    std::size_t at = 0;
-    while (at + 1 < node->items.size() && node->items[at + 1].key <= key) {
-      position.rank += node->items[at++].count;
+    const auto later = std::span(node->items).subspan(1);
+    const std::size_t at = std::ranges::upper_bound(later, key, {}, &Item::key) - later.begin();
+    for (const Item& before : std::span(node->items).first(at)) position.rank += before.count;
+    Node* child = Loaded(*node, at);
+    if (child == nullptr) {
+      NEAP_CO_LET(child, co_await Child(*node, at));
     }
-    NEAP_CO_LET(node, co_await Child(*node, at));
+    node = child;
   }
   const auto found = std::ranges::lower_bound(node->items, key, {}, &Item::key);
   position.rank += found - node->items.begin();
@@ -120,7 +151,7 @@ Task<Result<>> Tree::Insert(std::uint64_t rank, Item item) {
   const auto [leaf, at] = path.steps.back();
   item = Keep(item);
   // So a queue's pages are full, and a large neighbour is not written again.
-  if (at_an_end && leaf != &root_ && leaf->size_bytes() + item.size_bytes() > kPageBytes) {
+  if (at_an_end && leaf != &root_ && leaf->size_bytes() + item.size_bytes() > MostBytes(*leaf)) {
     path.steps.pop_back();
     const auto [parent, place] = path.steps.back();
     parent->items.insert(Nth(parent->items, rank == 0 ? place : place + 1),

@@ -77,6 +77,8 @@ class Tree : public Collection {
 
   // The way to a rank, as far down as a node of that height. One past the last leads to the end.
   Task<Result<Path>> Descend(std::uint64_t rank, std::uint8_t height);
+  // Null unless the page is in memory, and is what its parent says. It spares a call of Child.
+  [[nodiscard]] Node* Loaded(const Node& parent, std::size_t at);
   // Into `spare`, if that is given and the page is not in memory. It is then not kept.
   Task<Result<Node*>> Child(const Node& parent, std::size_t at, Node* spare = nullptr,
                             Bytes* spare_bytes = nullptr);
@@ -93,7 +95,9 @@ class Tree : public Collection {
   // Of a page that nothing leads to. Returns about how many bytes that gives Save to write.
   Task<Result<std::size_t>> TakeBack(std::uint64_t page);
 
-  std::map<std::uint64_t, Node> pages_;  // Those that it has read or made.
+  // Those that it has read or made.
+  std::map<std::uint64_t, Node, std::less<>, ScratchAllocator<std::pair<const std::uint64_t, Node>>>
+      pages_;
   std::uint64_t pages_made_ = 0;
 };
 

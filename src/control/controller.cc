@@ -66,6 +66,10 @@ void Controller::Attend(rpc::Handlers& handlers) {
     if (!steward_ || !steward_->MostHostsAreSilent()) co_return false;
     co_return !co_await Answers(std::move(asked.asker));
   });
+  handlers.On<HostIsHot>([this](rpc::Channel&, HostIsHot hot) -> Task<Result<rpc::Done>> {
+    if (steward_) steward_->OnHot(hot.host);
+    co_return rpc::Done{};
+  });
   handlers.On<Tip>([this](rpc::Channel&, Tip tip) -> Task<Result<rpc::Done>> {
     if (steward_) steward_->OnTip(tip.host);
     co_return rpc::Done{};

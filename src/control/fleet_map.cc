@@ -1,12 +1,24 @@
 #include "control/fleet_map.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace neap::control {
+namespace {
+
+auto Under(const std::set<std::pair<DbId, DbId>>& pairs, DbId whole) {
+  return std::ranges::subrange(pairs.lower_bound({whole, DbId{}}),
+                               pairs.upper_bound({whole, DbId{UINT64_MAX}})) |
+         std::views::values;
+}
+
+}  // namespace
 
 void FleetMap::SetNodes(const std::map<NodeName, catalog::Node>& nodes) {
   for (Host& host : hosts_) host.open = false;
-  registered_hosts_ = open_hosts_ = 0;
+  registered_hosts_ = open_hosts_ = open_zones_ = 0;
+  std::set<std::uint32_t> zones;
+  std::set<std::uint32_t> machines;
   for (const auto& [name, node] : nodes) {
     if (node.role != catalog::Role::kHost) continue;
     Host& host = hosts_[Index(name)];
@@ -14,8 +26,12 @@ void FleetMap::SetNodes(const std::map<NodeName, catalog::Node>& nodes) {
     host.machine = Label(MachineOf(node));
     host.open = !node.draining;
     ++registered_hosts_;
-    if (host.open) ++open_hosts_;
+    if (!host.open) continue;
+    ++open_hosts_;
+    if (host.zone == 0 || zones.insert(host.zone).second) ++open_zones_;
+    machines.insert(host.machine);
   }
+  open_machines_ = machines.size();
 }
 
 void FleetMap::Set(const catalog::Database& record) {
@@ -25,6 +41,16 @@ void FleetMap::Set(const catalog::Database& record) {
   }
   Database& database = databases_[record.id];
   if (record.version < database.version) return;
+  if (const auto& partition = record.partition) {
+    // An ordinary database may become a first partition where it is.
+    if (!std::exchange(database.whole, partition->first)) CountSiblings(database, 1);
+    database.number = partition->number;
+    database.parent = partition->parent;
+    database.automatic = record.partitioning && record.partitioning->automatic;
+    const std::pair key(partition->first, record.id);
+    partitions_.insert(key);
+    partition->parent ? void(children_.insert(key)) : void(children_.erase(key));
+  }
   SetWanted(record.id, Indexes(record.wanted));
   database.in_sync = Indexes(record.config.in_sync);
   database.version = record.version;
@@ -45,7 +71,33 @@ void FleetMap::SetWanted(DbId id, HostList wanted) {
 }
 
 void FleetMap::Erase(DbId id) {
-  if (const auto erased = databases_.extract(id)) Discount(id, erased.mapped());
+  const auto erased = databases_.extract(id);
+  if (!erased) return;
+  Discount(id, erased.mapped());
+  if (const std::optional<DbId> whole = erased.mapped().whole) {
+    partitions_.erase({*whole, id});
+    children_.erase({*whole, id});
+  }
+}
+
+std::vector<DbId> FleetMap::PartitionsOf(DbId whole) const {
+  const auto ids = Under(partitions_, whole);
+  return {ids.begin(), ids.end()};
+}
+
+bool FleetMap::SplitsByItself(DbId whole) const {
+  const auto first = databases_.find(whole);
+  return first != databases_.end() && first->second.automatic;
+}
+
+bool FleetMap::AtRest(const Database& database) const {
+  const auto up = [this](HostIndex host) { return hosts_[host].up; };
+  if (!database.settled || database.parent || !std::ranges::all_of(database.wanted, up))
+    return false;
+  return !database.whole ||
+         std::ranges::none_of(Under(children_, *database.whole), [&](DbId child) {
+           return databases_.at(child).parent == database.number;
+         });
 }
 
 void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full) {
@@ -53,8 +105,8 @@ void FleetMap::SetLoad(const NodeName& name, const catalog::Load& load, bool nea
   for (const auto& [peer, databases] : load.peers) peers[Index(peer)] = databases;
   Host& host = hosts_[Index(name)];
   host.nearly_full = nearly_full;
-  host.replicas = load.replicas;
-  host.bytes = load.bytes;
+  replicas_ += load.replicas - std::exchange(host.replicas, load.replicas);
+  bytes_ += load.bytes - std::exchange(host.bytes, load.bytes);
   host.primaries = load.primaries;
   host.peers = std::move(peers);
 }
@@ -92,7 +144,9 @@ void FleetMap::SetUsage(const NodeName& host, const Usage& usage) {
     }
     const std::uint64_t growth = replica.bytes - database.bytes;  // May wrap, and wraps back.
     for (const HostIndex wanted : database.wanted) hosts_[wanted].bytes += growth;
+    bytes_ += growth * database.wanted.size();
     database.bytes = replica.bytes;
+    database.foreign_bytes = replica.foreign_bytes;
   }
 }
 
@@ -127,7 +181,25 @@ std::size_t FleetMap::CountUnreachable() const {
   return unreachable.size();
 }
 
+void FleetMap::AddSibling(const catalog::Database& record) {
+  if (!record.partition || databases_.contains(record.id)) return;
+  CountSiblings({.wanted = Indexes(record.wanted), .whole = record.partition->first}, 1);
+}
+
+void FleetMap::CountSiblings(const Database& database, int change) {
+  if (!database.whole) return;
+  for (const HostIndex index : database.wanted) {
+    Siblings& siblings = hosts_[index].siblings[*database.whole];
+    siblings.replicas += change;
+    if (index == database.wanted.front()) siblings.primaries += change;
+    if (siblings.replicas == 0) hosts_[index].siblings.erase(*database.whole);
+  }
+}
+
 void FleetMap::Count(DbId id, const Database& database) {
+  CountSiblings(database, 1);
+  replicas_ += database.wanted.size();
+  bytes_ += database.bytes * database.wanted.size();
   for (const HostIndex index : database.wanted) {
     Host& host = hosts_[index];
     host.databases.insert(id);
@@ -141,6 +213,9 @@ void FleetMap::Count(DbId id, const Database& database) {
 }
 
 void FleetMap::Discount(DbId id, const Database& database) {
+  CountSiblings(database, -1);
+  replicas_ -= database.wanted.size();
+  bytes_ -= database.bytes * database.wanted.size();
   for (const HostIndex index : database.wanted) {
     Host& host = hosts_[index];
     host.databases.erase(id);

@@ -24,7 +24,19 @@ using HostList = boost::container::small_vector<HostIndex, 3>;
 
 class FleetMap {
  public:
+  // What one host has of one partitioned database.
+  struct Siblings {
+    std::uint16_t replicas = 0;
+    std::uint16_t primaries = 0;
+  };
+
   struct Host {
+    // `whole` is the id of a first partition. An ordinary database has none, and no siblings.
+    [[nodiscard]] Siblings SiblingsOf(std::optional<DbId> whole) const {
+      const auto found = whole ? siblings.find(*whole) : siblings.end();
+      return found == siblings.end() ? Siblings{} : found->second;
+    }
+
     NodeName name;
     std::uint32_t zone = 0;     // Zero if none was given.
     std::uint32_t machine = 0;  // Hosts with one IP address share it.
@@ -41,13 +53,21 @@ class FleetMap {
     std::size_t primaries = 0;
     // The hosts that it shares databases with, and how many.
     boost::container::flat_map<HostIndex, std::uint32_t> peers;
+    boost::container::flat_map<DbId, Siblings> siblings;
   };
 
   struct Database {
+    [[nodiscard]] std::uint64_t own_bytes() const { return bytes - std::min(bytes, foreign_bytes); }
+
     HostList wanted;
     HostList in_sync;
+    std::optional<DbId> whole;  // Set if it is a partition.
+    std::uint32_t number = 0;
+    std::optional<std::uint32_t> parent;  // The number of the one that it is being split from.
+    bool automatic = false;               // Only a first partition knows.
     std::uint64_t version = 0;
     std::uint64_t bytes = 0;
+    std::uint64_t foreign_bytes = 0;  // Of those. See ReplicaUsage.
     bool pinned = false;
     bool settled = false;
     bool has_former_holder = false;
@@ -70,6 +90,9 @@ class FleetMap {
   // In place of the records that a host has now. Call it before any Set.
   void SetLoad(const NodeName& name, const catalog::Load& load, bool nearly_full);
 
+  // For a partition that is part of such a load already.
+  void AddSibling(const catalog::Database& record);
+
   // A round of usage reports is BeginRound, then SetUsage for each host that answered.
   void BeginRound();
   void SetUsage(const NodeName& host, const Usage& usage);
@@ -83,11 +106,23 @@ class FleetMap {
   // Fewer than hosts(), which keeps those that were removed.
   [[nodiscard]] std::size_t registered_hosts() const { return registered_hosts_; }
   [[nodiscard]] std::size_t open_hosts() const { return open_hosts_; }
+  // Among the open hosts. One with no zone counts as a zone.
+  [[nodiscard]] std::size_t open_zones() const { return open_zones_; }
+  [[nodiscard]] std::size_t open_machines() const { return open_machines_; }
+  // Over all hosts.
+  [[nodiscard]] std::size_t replicas() const { return replicas_; }
+  [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
+
+  [[nodiscard]] std::vector<DbId> PartitionsOf(DbId whole) const;
+  [[nodiscard]] bool SplitsByItself(DbId whole) const;
+  // It is settled, its hosts are up, and it is neither half of a split that is under way.
+  [[nodiscard]] bool AtRest(const Database& database) const;
   // Those none of whose in-sync replicas is up.
   [[nodiscard]] std::size_t CountUnreachable() const;
 
  private:
   void Count(DbId id, const Database& database);
+  void CountSiblings(const Database& database, int change);
   void Discount(DbId id, const Database& database);
   std::uint32_t Label(const std::string& text);
 
@@ -95,8 +130,15 @@ class FleetMap {
   std::map<NodeName, HostIndex> indexes_;
   std::map<std::string, std::uint32_t> labels_{{"", 0}};
   std::map<DbId, Database> databases_;
+  // Both hold the id of a first partition, and then that of one of its partitions.
+  std::set<std::pair<DbId, DbId>> partitions_;
+  std::set<std::pair<DbId, DbId>> children_;  // Those that have a parent.
   std::size_t registered_hosts_ = 0;
   std::size_t open_hosts_ = 0;
+  std::size_t open_zones_ = 0;
+  std::size_t open_machines_ = 0;
+  std::size_t replicas_ = 0;
+  std::uint64_t bytes_ = 0;
 };
 
 }  // namespace neap::control

@@ -17,6 +17,7 @@ struct Ping {
 };
 
 struct ReplicaUsage {
+  static constexpr std::size_t kFieldsInV5 = 6;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -28,6 +29,7 @@ struct ReplicaUsage {
   // It should go elsewhere: its files don't fit, its folder failed, or its primary can't reach it.
   bool lacks_room = false;
   bool unsound = false;  // It is new, or has lost something, so it is no source for a copy.
+  std::uint64_t foreign_bytes = 0;  // About so many of `bytes` are other partitions' keys.
 };
 
 struct Usage {

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "control/placement.h"
 
 namespace neap::control {
 namespace {
@@ -31,10 +30,10 @@ constexpr Duration kUnblockAfter = 5s;
 constexpr int kAbsencesInSpell = 4;
 constexpr Duration kSteadyAfter = 1min;
 
-// What a host may be receiving at once, and how fast.
+// What a host may be receiving at once. A hot host's primaries don't wait for other moves.
 constexpr std::size_t kSlots = 4;
+constexpr std::size_t kSlotsToCool = 16;
 constexpr std::size_t kSlotsToUnblock = 32;
-constexpr double kBytesPerSlotSecond = 32 * kMiB;
 // A move that is stuck must not hold its slot for ever.
 constexpr Duration kPatience = 30s;
 constexpr int kPatienceFactor = 10;
@@ -42,6 +41,16 @@ constexpr int kPatienceFactor = 10;
 // Work for one turn of the host's loop, in hosts looked at.
 constexpr std::size_t kLooksPerTurn = 100'000;
 constexpr std::size_t kMostDeferred = 64;
+// Repair waits while balancing calls hosts and the catalog.
+constexpr Duration kLongestTurn = 500ms;
+
+std::size_t LooksFor(const FleetMap& map, const FleetMap::Database& database) {
+  const auto full = [&](HostIndex host) { return map.hosts()[host].nearly_full; };
+  const std::size_t all = map.hosts().size();
+  return database.wanted.size() * (std::ranges::any_of(database.wanted, full)
+                                       ? all
+                                       : std::min(all, HostsToTry(map, database) + kMostPeers));
+}
 
 std::size_t CountUp(const FleetMap& map, const HostList& hosts) {
   return std::ranges::count_if(hosts, [&](HostIndex host) { return map.hosts()[host].up; });
@@ -73,6 +82,8 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
         !map_.databases().contains(id))
       rebuilt_by_ = runtime_.Now() + kRebuildPause;
     map_.Set(*record);
+    partitions_.OnDatabase(*record);
+    if (record->partition && listed_) changed_wholes_.insert(record->partition->first);
     if (record->wanted.size() == 1) singles_.insert(id);
     if (!record->dropped) {
       ids_[record->name] = id;
@@ -113,6 +124,11 @@ Task<> Steward::PingHosts() {
 
 void Steward::OnTip(const NodeName& host) {
   if (const catalog::Node* node = directory_.Find(host)) scope_.Spawn(Investigate(*node));
+}
+
+void Steward::OnHot(const NodeName& host) {
+  if (directory_.Find(host) != nullptr && runtime_.format() >= Format::kV6)
+    hot_hosts_.OnHot(map_.Index(host));
 }
 
 // The lookout has waited already. The second ping puts right a host that was only slow.
@@ -180,6 +196,8 @@ Task<> Steward::GatherUsage() {
     }
     co_await io::Yield(runtime_);
   }
+  partitions_.SplitLargeOnes();
+  co_await partitions_.ShareQuotas();
 }
 
 // A host that has lost the catalog answers, but never hears of a replica that it is given. So those
@@ -246,7 +264,11 @@ Task<> Steward::Work() {
     if (usage_due_ <= runtime_.Now()) co_await GatherUsage();
     FreeSlots();
     busy = co_await Repair();
-    if (!busy && runtime_.Now() >= rebuilt_by_) busy = co_await Balance();
+    const bool repairing = busy;
+    busy |= co_await RelieveHotHosts();
+    if (repairing || runtime_.Now() < rebuilt_by_) continue;
+    busy |= co_await SpreadPartitions();
+    busy |= co_await Balance();
   }
 }
 
@@ -266,7 +288,7 @@ Task<bool> Steward::AddSecondReplicas() {
     if (database == map_.databases().end() || database->second.wanted.size() > 1) {
       singles_.erase(id);
     } else if (auto wanted = PlaceCopies(map_, id, catalog::kLeastReplicas)) {
-      if (!co_await Start(id, std::move(*wanted), kSlotsToUnblock) && ++deferred == kMostDeferred)
+      if (!co_await Start(id, std::move(*wanted), Need::kUnblock) && ++deferred == kMostDeferred)
         break;
     }
   }
@@ -284,10 +306,9 @@ Task<bool> Steward::Evacuate(HostIndex host) {
   std::size_t deferred = 0;
   for (const auto& [need, id] : needs) {
     if (!map_.hosts()[host].databases.contains(id)) continue;
-    auto wanted = PlaceWithout(map_, id, host);
+    auto wanted = PlaceWithout(map_, id, host, OnTheirWay());
     if (!wanted) continue;
-    if (!co_await Start(id, std::move(*wanted),
-                        need == Need::kUnblock ? kSlotsToUnblock : kSlots)) {
+    if (!co_await Start(id, std::move(*wanted), need)) {
       if (++deferred == kMostDeferred) break;
     } else if (need == Need::kUnblock) {
       Rare<"control: replica replaced to unblock writes">();
@@ -298,8 +319,51 @@ Task<bool> Steward::Evacuate(HostIndex host) {
   co_return deferred > 0;
 }
 
+Task<bool> Steward::RelieveHotHosts() {
+  for (const Uptime end = runtime_.Now() + kBusyPause; hot_hosts_.any() && runtime_.Now() < end;) {
+    const Relief relief = co_await hot_hosts_.PlanNext();
+    if (relief.split && partitions_.AskToSplit(*relief.split)) {
+      Rare<"control: a hot partition is split">();
+      hot_hosts_.OnSplit(*relief.split);
+    }
+    std::vector<std::uint64_t> versions;
+    versions.reserve(relief.moves.size());
+    for (const auto& move : relief.moves) versions.push_back(map_.databases().at(move.id).version);
+    for (std::size_t i = 0; i < versions.size(); ++i) {
+      const Relief::Move& move = relief.moves[i];
+      if (!Unchanged(move.id, versions[i])) continue;
+      if (!co_await Start(move.id, move.wanted, Need::kCool)) continue;
+      Rare<"control: a primary left a hot host">();
+      hot_hosts_.OnMoved(move);
+    }
+  }
+  co_return hot_hosts_.any();
+}
+
+Task<bool> Steward::SpreadPartitions() {
+  if (unspread_.empty()) {
+    for (const DbId whole : std::exchange(changed_wholes_, {}))
+      std::ranges::copy(map_.PartitionsOf(whole), std::back_inserter(unspread_));
+  }
+  const Uptime end = runtime_.Now() + kLongestTurn;
+  for (std::size_t looks = 0; !unspread_.empty() && looks < kLooksPerTurn;) {
+    const auto next = map_.databases().find(unspread_.back());
+    unspread_.pop_back();
+    if (next == map_.databases().end() || !map_.AtRest(next->second)) continue;
+    const DbId whole = next->second.whole.value_or(next->first);
+    looks += LooksFor(map_, next->second);
+    std::optional<HostList> wanted = PlaceBetter(map_, next->first);
+    if (!wanted) continue;
+    if (co_await Improve(next->first, *std::move(wanted))) changed_wholes_.insert(whole);
+    looks += kLooksPerTurn / kMostDeferred;
+    if (runtime_.Now() >= end) break;
+  }
+  co_return !unspread_.empty();
+}
+
 Task<bool> Steward::Balance() {
   const auto& databases = map_.databases();
+  const Uptime end = runtime_.Now() + kLongestTurn;
   std::size_t looks = 0;
   while (unexamined_ + unrelieved_ > 0 && !databases.empty() && looks < kLooksPerTurn) {
     const bool balancing = unexamined_ > 0;
@@ -309,18 +373,44 @@ Task<bool> Steward::Balance() {
     if (next == databases.end()) next = databases.begin();
     examined_ = next->first;
     const FleetMap::Database& database = next->second;
-    looks += database.wanted.size() * map_.hosts().size();
+    looks += LooksFor(map_, database);
     if (CountUp(map_, database.wanted) < database.wanted.size()) continue;
     std::optional<HostList> wanted = PlaceOffFullHost(map_, examined_);
-    if (!wanted && balancing && database.settled) wanted = PlaceBetter(map_, examined_);
-    if (wanted) {
-      unexamined_ = databases.size();
-      if (!co_await Start(examined_, std::move(*wanted), kSlots))
-        looks += kLooksPerTurn / kMostDeferred;
+    const bool full = wanted.has_value();
+    if (!wanted && balancing && map_.AtRest(database)) wanted = PlaceBetter(map_, examined_);
+    if (!wanted) continue;
+    bool found = true;
+    if (full) {
+      co_await Start(examined_, *std::move(wanted), Need::kNone);
+    } else {
+      found = co_await Improve(examined_, *std::move(wanted));
     }
+    if (found) unexamined_ = databases.size();
+    looks += kLooksPerTurn / kMostDeferred;
+    if (runtime_.Now() >= end) break;
   }
   if (databases.empty()) unexamined_ = unrelieved_ = 0;
   co_return unexamined_ + unrelieved_ > 0 || !moves_.empty();
+}
+
+Task<bool> Steward::Improve(DbId id, HostList wanted) {
+  const HostIndex primary = map_.databases().at(id).wanted.front();
+  if (wanted.front() != primary) {
+    const std::uint64_t version = map_.databases().at(id).version;
+    const bool allowed = co_await hot_hosts_.MayLead(id, primary, wanted.front());
+    if (!Unchanged(id, version)) co_return true;
+    if (!allowed) {
+      Rare<"control: a busy primary stays, though counts would move it">();
+      wanted = PlaceBetter(map_, id, Primary::kStays).value_or(HostList());
+      if (wanted.empty()) co_return false;
+    }
+  }
+  co_await Start(id, std::move(wanted), Need::kNone);
+  co_return true;
+}
+
+bool Steward::Unchanged(DbId id, std::uint64_t version) const {
+  return map_.databases().contains(id) && map_.databases().at(id).version == version;
 }
 
 std::optional<Duration> Steward::AwayFor(HostIndex host) const {
@@ -372,7 +462,16 @@ void Steward::FreeSlots() {
   if (freed > 0) unexamined_ = map_.databases().size();
 }
 
-Task<bool> Steward::Start(DbId id, HostList wanted, std::size_t slots) {
+Arrivals Steward::OnTheirWay() const {
+  Arrivals arrivals;
+  for (const auto& [id, move] : moves_) arrivals[move.target] += move.bytes;
+  return arrivals;
+}
+
+Task<bool> Steward::Start(DbId id, HostList wanted, Need need) {
+  const std::size_t slots = need == Need::kUnblock ? kSlotsToUnblock
+                            : need == Need::kCool  ? kSlotsToCool
+                                                   : kSlots;
   const FleetMap::Database before = map_.databases().at(id);
   const HostIndex target = TargetOf(before.wanted, wanted);
   const auto aimed_there = [&](const auto& entry) { return entry.second.target == target; };
@@ -392,12 +491,14 @@ Task<bool> Steward::Start(DbId id, HostList wanted, std::size_t slots) {
     co_await io::Sleep(runtime_, kIdlePause);
     co_return false;
   }
-  spdlog::info("moving {} from {} to {}", updated->name, fmt::join(from, ","), fmt::join(to, ","));
+  spdlog::info("moving {} from {} to {}{}", updated->name, fmt::join(from, ","), fmt::join(to, ","),
+               need == Need::kCool ? ", since its host is hot" : "");
   if (map_.databases().contains(id)) map_.Set(*updated);
-  const double bytes =
-      std::ranges::is_permutation(from, to) ? 0 : static_cast<double>(before.bytes);
-  const Duration cost = Scale(1s, bytes / kBytesPerSlotSecond);
-  moves_[id] = {target, runtime_.Now() + cost, runtime_.Now() + kPatience + kPatienceFactor * cost};
+  const std::uint64_t bytes = std::ranges::is_permutation(from, to) ? 0 : before.bytes;
+  const Duration cost = TimeToCopy(bytes);
+  const Uptime now = runtime_.Now();
+  moves_[id] = {target, bytes, need == Need::kNone ? now + cost : now,
+                now + kPatience + kPatienceFactor * cost};
   co_return true;
 }
 

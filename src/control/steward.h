@@ -12,6 +12,9 @@
 #include "catalog/catalog.h"
 #include "catalog/directory.h"
 #include "control/fleet_map.h"
+#include "control/hot_hosts.h"
+#include "control/partition_keeper.h"
+#include "control/placement.h"
 #include "control/registrar.h"
 #include "rpc/dialer.h"
 
@@ -35,6 +38,7 @@ class Steward {
 
   // A lookout says that the host has gone, or come back.
   void OnTip(const NodeName& host);
+  void OnHot(const NodeName& host);
 
   // It then changes nothing, since the fault is more likely here, or in the power, than in them.
   [[nodiscard]] bool MostHostsAreSilent() const {
@@ -45,18 +49,19 @@ class Steward {
   [[nodiscard]] std::vector<NodeName> HostsOf(const std::string& name) const;
 
  private:
-  // It takes one of its target's slots until it has settled and its bytes' time is up.
   struct Spell {
     Uptime since{};
     Uptime last{};
     int absences = 0;
   };
+  // It takes one of its target's slots until it has settled and been paid for.
   struct Move {
     HostIndex target = 0;
+    std::uint64_t bytes = 0;
     Uptime paid_for;
     Uptime given_up;
   };
-  enum class Need : std::uint8_t { kNone, kReplace, kUnblock };
+  enum class Need : std::uint8_t { kNone, kCool, kReplace, kUnblock };
 
   void OnDatabase(DbId id, const catalog::Database* record);
   Task<> FollowNodes();
@@ -74,14 +79,21 @@ class Steward {
   Task<bool> Repair();
   Task<bool> AddSecondReplicas();
   Task<bool> Evacuate(HostIndex host);
+  Task<bool> RelieveHotHosts();
+  Task<bool> SpreadPartitions();
   Task<bool> Balance();
+  // Starts what PlaceBetter says, or what else it says if load rules that out. Returns whether
+  // there is any such step, be it started or not.
+  Task<bool> Improve(DbId id, HostList wanted);
 
+  [[nodiscard]] bool Unchanged(DbId id, std::uint64_t version) const;
   [[nodiscard]] std::optional<Duration> AwayFor(HostIndex host) const;
   [[nodiscard]] Need NeedOf(DbId id, HostIndex host) const;
   [[nodiscard]] bool HoldsUpADrain(const FleetMap::Database& database) const;
   void FreeSlots();
+  [[nodiscard]] Arrivals OnTheirWay() const;
   // False if the hosts involved have too much to do already, or the catalog refused.
-  Task<bool> Start(DbId id, HostList wanted, std::size_t slots);
+  Task<bool> Start(DbId id, HostList wanted, Need need);
 
   io::Runtime& runtime_;
   rpc::Dialer& dialer_;
@@ -90,6 +102,8 @@ class Steward {
 
   FleetMap map_;
   Registrar registrar_{runtime_, catalog_, directory_, map_};
+  PartitionKeeper partitions_{runtime_, catalog_, map_};
+  HotHosts hot_hosts_{runtime_, dialer_, directory_, map_};
   bool listed_ = false;
   std::map<std::string, DbId> ids_;
   std::set<DbId> singles_;  // Wanted on one host, as version 0.5 allowed. They do not serve.
@@ -106,6 +120,9 @@ class Steward {
   DbId examined_{};
   std::size_t unexamined_ = 0;
   std::size_t unrelieved_ = 0;  // Likewise, but only for replicas to take off full hosts.
+  // Partitions don't wait for the round. Their databases come first, by the id of the first.
+  std::set<DbId> changed_wholes_;
+  std::vector<DbId> unspread_;
   Scope scope_;
 };
 

@@ -27,6 +27,10 @@ constexpr int kTicksPerInterval = 100;
 // A refused primary shows that it is there twice in the shortest time that counts as an outage.
 constexpr int kSignsOfLifePerInterval = 400;
 
+// A flood makes all slices ask for merges at once, which would take the host from its writers. They
+// go so many at a time for as long as that keeps up.
+constexpr std::size_t kMostMergesInFlood = 2;
+
 constexpr Duration kResumeRetry = 1s;
 
 // Large values can leave a slice over its limit. Then it has to double before it is tried again.
@@ -167,7 +171,7 @@ void Agenda::Review(Entry& entry) {
   const std::size_t pile = slice.runs.size() > kMostRuns ? slice.runs.size() : 0;
   if (entry.pile > 0) piles_.erase(piles_.find(entry.pile));
   if (pile > 0) piles_.insert(pile);
-  entry.pile = pile;
+  if (std::exchange(entry.pile, pile) < pile && entry.due[kMerge]) Wake();
 }
 
 void Agenda::Enlist(Entry& entry) {
@@ -211,6 +215,12 @@ bool Agenda::Oversize(const LiveSlice& slice) const {
   const RunFile& oldest = *slice.runs.back();
   const std::uint64_t limit = std::max(context_.settings.slice_bytes, IndivisibleBytes(slice));
   const std::uint64_t bytes = SizeBytes(slice.runs);
+  // A split would keep runs that expire from leaving by themselves.
+  if (bytes >= kLeastSplitInLoad && bytes / kLeastPartsToCut >= context_.flood_cut_bytes &&
+      bytes / 2 >= oldest.size_bytes() && !GoneBy(slice.runs) &&
+      EndsBeforeDeadline(context_, slice.state, bytes)) {
+    return true;
+  }
   return bytes / 2 >= limit || JobSizeOf(context_).Outgrown(bytes, oldest.size_bytes());
 }
 
@@ -281,6 +291,10 @@ Instant Agenda::NextRewrite(const LiveSlice& slice) const {
 }
 
 bool Agenda::HeldBack(Lane lane) const {
+  if (lane == kMerge) {
+    return context_.flood_cut_bytes < UINT64_MAX && running_[kMerge] >= kMostMergesInFlood &&
+           tallest_pile() <= kMostRuns + (kMostRuns / 2);
+  }
   return lane == kPeriodic && (resuming_ > 0 || context_.shared.pool_paused);
 }
 
@@ -295,8 +309,7 @@ void Agenda::Dispatch() {
   WatchClock(now);
   Instant next = Instant::max();
   for (const Lane lane : {kSplit, kPeriodic, kErasure, kMerge}) {
-    if (HeldBack(lane)) continue;
-    while (!queues_[lane].empty()) {
+    while (!queues_[lane].empty() && !HeldBack(lane)) {
       const auto [due, id] = *queues_[lane].begin();
       const bool rush = lane == kPeriodic && jobs_.slowed_by_edits() &&
                         now - due > context_.settings.interval / kTicksPerInterval;
@@ -344,9 +357,10 @@ std::vector<SliceRef> Agenda::WithSmallNeighbours(const SliceRef& slice, Instant
     return Joinable{SizeBytes(all[position]->runs),
                     std::max(0.0, ToSeconds(left) / ToSeconds(context_.settings.interval))};
   };
-  const schedule::Slowdown slowdown{tree_.size_bytes(), size_.interval};
-  const auto [first, last] =
-      SlicesToJoin(slice->position, std::min(size_.CutBytes(), slowdown.CutBytes()), describe);
+  const std::uint64_t cut =
+      std::min({size_.CutBytes(), context_.flood_cut_bytes,
+                schedule::Slowdown{tree_.size_bytes(), size_.interval}.CutBytes()});
+  const auto [first, last] = SlicesToJoin(slice->position, cut, describe);
   return {all.begin() + first, all.begin() + last + 1};
 }
 
@@ -430,6 +444,8 @@ void Agenda::Describe(EngineReport& report) const {
   if (report.due_slices == 0) return;
   if (context_.shared.pool_paused) {
     report.why_waiting = "the pool is paused";
+  } else if (context_.manifest.cession) {
+    report.why_waiting = "it is being split, and the new partition has yet to start";
   } else if (const Instant now = context_.journal.Now() - context_.manifest.schedule.setback.offset;
              pool_clock_ && !rewrite_failure_.empty() && pool_clock_->Next(now).first <= now) {
     report.why_waiting =

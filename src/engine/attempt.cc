@@ -7,6 +7,8 @@
 #include "base/rare.h"
 #include "clock/reading.h"
 #include "engine/attempt_costs.h"
+#include "engine/members.h"
+#include "engine/patch.h"
 #include "engine/superseded.h"
 #include "engine/writes.h"
 
@@ -23,8 +25,14 @@ constexpr std::size_t kWriteIndexBytes = 64;
 // About a tenth of a millisecond of work.
 constexpr std::size_t kWritesIndexedAtOnce = 1024;
 
+// Values may have to be copied when patches are applied. Beyond this much, they are put whole, and
+// so count toward the limits on what a transaction writes.
+constexpr std::size_t kMostPatchedBytes = kMaxValueBytes + kMaxValueBytes / 4;
+
 // Of the keys that it has read. Without one it can't tell whether a deleted range held that key.
 constexpr std::size_t kKeptKeyBytes = 16 * kKiB;
+
+constexpr std::size_t kKeysReadTogether = 128;
 
 // With the leeway that a lag leaves out, and a right clock's error, no key is served 0.2 s after
 // its end.
@@ -57,12 +65,16 @@ Attempt::Attempt(const Context& context, const Memtables& memtables, Tree& tree,
       began_(context.shared.runtime.Now()),
       start_(context.journal.last()) {
   meter_.Begin();
+  if (!series.began) series.began = began_;
   if (series.writes) writer_.emplace(accesses, began_);
 }
 
 Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string_view key,
                                                  Expiry expired_after) {
   NEAP_CHECK(family < tree_.families());
+  UseKey(family, key);
+  // A command is refused instead, by the slots that it has used.
+  if (slot_use() == nullptr && context_.Hides(family, key)) co_return std::nullopt;
   const auto gone = [&](const std::optional<Expiry>& expiry) {
     return !Alive(expiry) && expiry <= expired_after;
   };
@@ -72,25 +84,25 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   if (!meter_.Take(sizeof(KeyRead))) co_return Meter::Starved();
   const HashedKey hashed = memtables_.Hash(key);
   const std::shared_ptr<Memtable>* holder = &own_;
-  std::optional<FamilyKeys::Hit> hit;
-  if (maybe_written_[hashed.hash % maybe_written_.size()]) {
-    if (writes_.size() - own_bytes_ > kUnindexedBytes) co_await IndexGradually();
-    if (const FamilyKeys* keys = Own()->keys(family)) hit = keys->Find(hashed);
+  if (writes_.size() - own_bytes_ > kUnindexedBytes &&
+      maybe_unindexed_[hashed.hash % maybe_unindexed_.size()]) {
+    co_await IndexGradually();
   }
+  std::optional<FamilyKeys::Hit> hit = FindOwn(family, hashed);
   if (!hit) hit = FindLogged(family, hashed, holder);
   if (hit) {
     if (hit->entry.tombstone || gone(hit->entry.expiry)) co_return std::nullopt;
     if (!PayForValue(hit->entry.value.size())) co_return Meter::Starved();
     if (writer_ && hit->entry.expiry && holder != &own_) time_use_.NoteFixed(*hit->entry.expiry);
     co_return Value{
-        Bytes(*holder, hit->entry.value), hit->entry.expiry, hit->entry.typed,
+        Memtable::Share(*holder, *hit, hit->entry.value), hit->entry.expiry, hit->entry.typed,
         hit->entry.expiry && context_.settings.IsFamilys(family, hit->entry.expiry_owner)};
   }
 
   const table::Probe probe(key, meter_);
   std::optional<table::Found> found = tree_.GetCached(family, probe);
   if (!found) {
-    NEAP_CO_LET(found, co_await tree_.Get(family, probe));
+    NEAP_CO_LET(found, co_await ReadFromDisk(family, probe));
   }
   meter_.Spend(found->value.size());
   if (found->kind != table::Found::Kind::kValue || gone(found->expiry)) co_return std::nullopt;
@@ -99,6 +111,24 @@ Task<Result<std::optional<Value>>> Attempt::Read(FamilyIndex family, std::string
   if (writer_ && found->expiry) time_use_.NoteFixed(*found->expiry);
   co_return Value{std::move(found->value), found->expiry, found->typed,
                   found->expiry && context_.settings.IsFamilys(family, found->expiry_owner)};
+}
+
+Task<Result<table::Found>> Attempt::ReadFromDisk(FamilyIndex family, table::Probe probe) {
+  if (family == hidden_family()) {
+    trail_.prefix_bytes = PagesPrefixBytes(probe.key);
+    if (trail_.prefix_bytes > 0) probe.trail = &trail_;
+  } else if (forecast_ != nullptr) {
+    std::vector<Forecast::Key> keys = forecast_->From(probe.key, kKeysReadTogether);
+    std::erase_if(keys, [this](const Forecast::Key& each) {
+      const FamilyKeys* unflushed = memtables_.active()->keys(each.family);
+      return unflushed != nullptr && unflushed->Find(memtables_.Hash(each.key));
+    });
+    if (keys.size() > 1) {
+      meter_.Spend(keys.size() * kGetCost);
+      co_await tree_.WarmTogether(keys);
+    }
+  }
+  co_return co_await tree_.Get(family, probe);
 }
 
 Task<Result<std::optional<Value>>> Attempt::GetExpired(FamilyIndex family, std::string_view key,
@@ -153,7 +183,7 @@ bool Attempt::PayForValue(std::size_t value_bytes) {
 }
 
 bool Attempt::Alive(const std::optional<Expiry>& expiry) {
-  if (!expiry) return true;
+  if (!expiry || sees_expired()) return true;
   if (*expiry > ToExpiry(now_)) {
     first_to_expire_ = std::min(first_to_expire_, *expiry);
     return true;
@@ -178,6 +208,7 @@ std::optional<bool> Attempt::WrittenSince(FamilyIndex family, std::string_view k
 }
 
 KeyHistory Attempt::HistoryOf(FamilyIndex family, std::string_view key) {
+  UseKey(family, key);
   NoteRead(family, memtables_.Hash(key));
   const KeyHistory history =
       watchlist_.Find(family, key).value_or(memtables_.HistoryOf(family, key));
@@ -190,6 +221,78 @@ void Attempt::Put(FamilyIndex family, const table::Entry& entry) {
   const table::Entry retained = Retained(family, entry);
   traces_.NotePut(family, retained, now_);
   Add(family, retained);
+}
+
+bool Attempt::Patch(FamilyIndex family, const table::Entry& entry, std::string_view base) {
+  if (!AdmitPatch(family, entry, base)) return false;
+  const table::Entry retained = Retained(family, entry);
+  traces_.NotePut(family, retained, now_);
+  AddPatch(family, retained);
+  return true;
+}
+
+bool Attempt::PatchBack(FamilyIndex family, const table::Entry& entry, std::string_view base) {
+  if (!AdmitPatch(family, entry, base)) return false;
+  AddPatch(family, entry);
+  return true;
+}
+
+bool Attempt::AdmitPatch(FamilyIndex family, const table::Entry& entry, std::string_view base) {
+  NEAP_CHECK(family < tree_.families() && !entry.tombstone);
+  if (format() < Format::kV6 || got_expired_ || entry.value.size() >= kGradualBytes) return false;
+  const std::optional<PatchSizes> sizes = Measure(entry.value);
+  if (!sizes || entry.value.size() >= sizes->result_bytes) return false;
+  NEAP_CHECK(sizes->base_bytes == base.size());
+
+  // A replay reads no file, so the base must have been logged since the last flush began.
+  const HashedKey key = memtables_.Hash(entry.key);
+  std::optional<FamilyKeys::Hit> hit = FindOwn(family, key);
+  const bool borrows = !hit;
+  if (borrows && (!lender_ || lender_ == memtables_.active())) {
+    hit = memtables_.active()->Find(family, key);
+  }
+  // Bytes that are held neither change nor give up their place.
+  if (!hit || hit->entry.value.data() != base.data() || hit->entry.value.size() != base.size() ||
+      hit->entry.tombstone) {
+    return false;
+  }
+  const std::size_t more_bytes = sizes->peak_bytes - (borrows ? 0 : base.size());
+  if (patched_bytes_ + more_bytes > kMostPatchedBytes) return false;
+  patched_bytes_ += more_bytes;
+
+  // If the meter starves, so does the put that takes its place.
+  if (!meter_.Take(more_bytes) || !Pay(entry.key.size() + entry.value.size())) return false;
+  if (borrows) {
+    if (!lender_) lender_ = memtables_.active();
+    borrowers_.push_back(writes_.size());
+  }
+  return true;
+}
+
+void Attempt::AddPatch(FamilyIndex family, const table::Entry& entry) {
+  UseKey(family, entry.key);
+  AppendPatch(writes_, family, entry);
+  maybe_unindexed_[memtables_.Hash(entry.key).hash % maybe_unindexed_.size()] = true;
+}
+
+void Attempt::PutBorrowedWhole() {
+  Rare<"engine: a flush began under a patch">();
+  std::string whole;
+  std::size_t copied = 0;
+  for (const std::size_t start : std::exchange(borrowers_, {})) {
+    whole.append(writes_, copied, start - copied);
+    std::string_view rest = writes().substr(start);
+    Write write = TakeWrite(rest);
+    copied = writes_.size() - rest.size();
+    // It is not outdated, so that is still what it read.
+    const auto base = lender_->Find(write.family, memtables_.Hash(write.entry.key));
+    NEAP_CHECK(base.has_value());
+    const std::optional<std::string> value = Patched(base->entry.value, write.entry.value);
+    NEAP_CHECK(value.has_value());
+    write.entry.value = *value;
+    AppendWrite(whole, write.family, write.entry);
+  }
+  writes_ = std::move(whole.append(writes_, copied));
 }
 
 bool Attempt::Admit(std::size_t key_bytes, std::size_t value_bytes) {
@@ -253,8 +356,9 @@ void Attempt::Add(FamilyIndex family, const table::Entry& entry) {
 }
 
 void Attempt::NoteWritten(FamilyIndex family, std::string_view key) {
+  UseKey(family, key);
   const std::uint32_t hash = memtables_.Hash(key).hash;
-  maybe_written_[hash % maybe_written_.size()] = true;
+  maybe_unindexed_[hash % maybe_unindexed_.size()] = true;
   const FamilyKeys* keys = memtables_.active()->keys(family);
   if (keys == nullptr) return;
   // Overwriting a key misses the CPU's cache three times in a row. A pipeline's misses can overlap.
@@ -266,15 +370,17 @@ void Attempt::NoteWritten(FamilyIndex family, std::string_view key) {
 
 void Attempt::DeleteRange(FamilyIndex family, KeyRange range) {
   NEAP_CHECK(family < tree_.families());
+  UseRange(family);
   if (range.empty() || !Pay(range.start.size() + (range.end ? range.end->size() : 0))) return;
   meter_.Spend(kDeleteRangeCost);
   AppendWrite(writes_, family, range);
-  maybe_written_.set();
+  maybe_unindexed_.set();
 }
 
 void Attempt::Undo(std::size_t written_bytes) {
   NEAP_CHECK(written_bytes <= writes_.size());
   writes_.resize(written_bytes);
+  while (!borrowers_.empty() && borrowers_.back() >= written_bytes) borrowers_.pop_back();
   ForgetWritesFrom(written_bytes);
 }
 
@@ -282,7 +388,7 @@ Task<> Attempt::DropSuperseded(std::size_t written_bytes) {
   const bool had_news = has_news();
   const std::size_t had_bytes = writes_.size();
   ForgetWritesFrom(written_bytes);
-  co_await engine::DropSuperseded(writes_, written_bytes, meter_);
+  co_await engine::DropSuperseded(writes_, written_bytes, borrowers_, meter_);
   meter_.Give(had_bytes - writes_.size());
   no_news_bytes_ = had_news ? 0 : writes_.size();
 }
@@ -290,6 +396,7 @@ Task<> Attempt::DropSuperseded(std::size_t written_bytes) {
 void Attempt::ForgetWritesFrom(std::size_t written_bytes) {
   counted_bytes_ = std::min(counted_bytes_, written_bytes);
   if (own_bytes_ <= written_bytes) return;
+  maybe_unindexed_.set();
   own_.reset();
   meter_.Give(std::exchange(own_bytes_, 0));
   meter_.Spend(written_bytes);  // To index them again.
@@ -306,6 +413,11 @@ const std::shared_ptr<Memtable>& Attempt::Own() {
   return own_;
 }
 
+std::optional<FamilyKeys::Hit> Attempt::FindOwn(FamilyIndex family, const HashedKey& key) {
+  if (maybe_unindexed_[key.hash % maybe_unindexed_.size()]) Own();
+  return own_ ? own_->Find(family, key) : std::nullopt;
+}
+
 Task<> Attempt::IndexGradually() {
   while (IndexSome() && own_bytes_ < writes_.size()) co_await PayForOrdering(meter_);
 }
@@ -315,8 +427,9 @@ bool Attempt::IndexSome() {
   std::string_view rest = std::string_view(writes_).substr(own_bytes_);
   const std::string_view some = engine::TakeWrites(rest, kWritesIndexedAtOnce);
   if (some.empty() || !meter_.Take(some.size())) return false;
-  own_->Add(0, now_, Bytes(std::string(some)));
+  own_->Add(0, now_, Bytes(std::string(some)), lender_.get());
   own_bytes_ += some.size();
+  if (rest.empty()) maybe_unindexed_.reset();
   return true;
 }
 
@@ -379,6 +492,7 @@ bool Attempt::Backdated() const {
 
 void Attempt::TakeEffect() {
   writer_.reset();
+  if (!borrowers_.empty() && lender_ != memtables_.active()) PutBorrowedWhole();
   RestartLives();
   if (has_writes() && !traces_.empty()) {
     const std::size_t own_bytes = writes_.size();
@@ -458,6 +572,8 @@ Bytes Attempt::TakeWrites() {
   if (writes_.capacity() > writes_.size() + writes_.size() / 4 + 32) writes_.shrink_to_fit();
   own_.reset();
   own_bytes_ = 0;
+  borrowers_.clear();
+  lender_.reset();
   return Bytes(std::exchange(writes_, {}));
 }
 

@@ -41,6 +41,7 @@ class Attempt final : public Transaction, public internal::Linked {
     std::optional<KeyHash> demanded;  // The last key at which it was counted: see Demand.
     std::optional<KeyHash> queued_at;
     Semaphore::Permit head_of_queue;  // See Sleepers::Queue.
+    std::optional<Uptime> began;
     bool has_given_way = false;
     Hold hold = Hold::kNobody;  // Of the present one.
   };
@@ -73,6 +74,10 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool HasTtl(FamilyIndex family) const override {
     return RetentionOf(family).has_ttl();
   }
+  [[nodiscard]] std::optional<Expiry> BoundByFamily(FamilyIndex family,
+                                                    std::optional<Expiry> expiry) override {
+    return Retained(family, {.expiry = expiry}).expiry;
+  }
   [[nodiscard]] DbId db() const override { return context_.db; }
   [[nodiscard]] Meter& meter() const override { return meter_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
@@ -80,6 +85,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] FamilyIndex hidden_family() const override {
     return context_.settings.hidden_family();
   }
+  [[nodiscard]] const SlotSet* slots() const override { return context_.slots(); }
+  void set_forecast(Forecast* forecast) override { forecast_ = forecast; }
   std::uint64_t Draw() override { return context_.shared.runtime.random().Next(); }
 
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override {
@@ -127,6 +134,8 @@ class Attempt final : public Transaction, public internal::Linked {
   }
 
   void Put(FamilyIndex family, const table::Entry& entry) override;
+  [[nodiscard]] bool Patch(FamilyIndex family, const table::Entry& entry,
+                           std::string_view base) override;
   Task<> PutGradually(FamilyIndex family, table::Entry entry,
                       std::span<const std::string_view> pieces) override;
   void Delete(FamilyIndex family, std::string_view key) override;
@@ -138,6 +147,9 @@ class Attempt final : public Transaction, public internal::Linked {
     if (context_.shared.mend) context_.shared.mend(context_.db);
   }
   void NoteStep(bool grows) override { grows_ = grows_.value_or(false) || grows; }
+  [[nodiscard]] Duration Elapsed() const override {
+    return context_.shared.runtime.Now() - series_.began.value_or(began_);
+  }
   [[nodiscard]] QueueWork* queue_work() override { return &queue_work_; }
 
   // Call it before a flushed memtable is forgotten.
@@ -145,8 +157,11 @@ class Attempt final : public Transaction, public internal::Linked {
 
   // Whether anything has been logged since it began.
   [[nodiscard]] bool overtaken() const { return context_.journal.last().index != start_.index; }
-  // Whether the memtables have fallen behind since it began. Then even its errors mean nothing.
-  [[nodiscard]] bool torn() const { return memtables_.lapses() != lapses_; }
+  // Whether the memtables have fallen behind since it began, or the database's slots have changed.
+  // Then even its errors mean nothing.
+  [[nodiscard]] bool torn() const {
+    return memtables_.lapses() != lapses_ || context_.SlotCount() != slot_count_;
+  }
   // Whether anything logged since it began may have changed what it read.
   [[nodiscard]] bool Outdated() const;
   // Whether the log's time has passed the expiry of a key that it found alive.
@@ -182,6 +197,9 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] Bytes TakeWrites();
   // For one of those. Its family's TTL has been applied, and must not be taken for its own.
   void PutBack(FamilyIndex family, const table::Entry& entry) { Add(family, entry); }
+  // Likewise, on the terms of Patch.
+  [[nodiscard]] bool PatchBack(FamilyIndex family, const table::Entry& entry,
+                               std::string_view base);
   // What it has put back of a value from GetExpired, as an encoded write. A delete takes its place,
   // since a purge may count on the log to gain nothing that has expired.
   [[nodiscard]] Bytes TakeLeftover();
@@ -203,6 +221,8 @@ class Attempt final : public Transaction, public internal::Linked {
   // As Get, but it also gives a value that has expired later than `expired_after`.
   Task<Result<std::optional<Value>>> Read(FamilyIndex family, std::string_view key,
                                           Expiry expired_after);
+  // For a key that is in no memtable, and not cached. It reads those that may follow too.
+  Task<Result<table::Found>> ReadFromDisk(FamilyIndex family, table::Probe probe);
   void RestartLives();
   [[nodiscard]] bool MayHaveMetAnExpiredKey() const;
   [[nodiscard]] Retention RetentionOf(FamilyIndex family) const;
@@ -221,6 +241,13 @@ class Attempt final : public Transaction, public internal::Linked {
   void ForgetWritesFrom(std::size_t written_bytes);
   // Its own writes so far.
   const std::shared_ptr<Memtable>& Own();
+  std::optional<FamilyKeys::Hit> FindOwn(FamilyIndex family, const HashedKey& key);
+  // Whether it may be logged as a patch. If so it has been paid for, and AddPatch must follow.
+  [[nodiscard]] bool AdmitPatch(FamilyIndex family, const table::Entry& entry,
+                                std::string_view base);
+  void AddPatch(FamilyIndex family, const table::Entry& entry);
+  // A flush has begun since it patched what was in the memtable. A replay may start from there.
+  void PutBorrowedWhole();
   // Leaves Own little to do.
   Task<> IndexGradually();
   // Whether there were any, and it could pay for them.
@@ -258,6 +285,8 @@ class Attempt final : public Transaction, public internal::Linked {
   Meter& meter_;
   Series& series_;
   Meter::Loan held_value_{meter_};
+  Forecast* forecast_ = nullptr;
+  table::Trail trail_;
   Instant log_time_;
   Instant now_;   // The keys' time.
   Duration lag_;  // Of `now_`. The database's time may have made it up since.
@@ -283,6 +312,7 @@ class Attempt final : public Transaction, public internal::Linked {
   std::optional<Result<Expiry>> life_start_;  // Once a family's TTL has needed it.
   bool bounded_ = false;                      // A family's TTL has changed some expiry.
   std::uint64_t lapses_ = memtables_.lapses();
+  std::size_t slot_count_ = context_.SlotCount();
 
   std::string writes_;
   bool oversized_ = false;
@@ -290,7 +320,11 @@ class Attempt final : public Transaction, public internal::Linked {
   QueueWork queue_work_;
   std::shared_ptr<Memtable> own_;  // The first `own_bytes_` of them, indexed.
   std::size_t own_bytes_ = 0;
-  std::bitset<512> maybe_written_;  // By hash. It spares most reads from indexing the writes.
+  std::bitset<2048> maybe_unindexed_;  // By hash. It spares most reads from indexing the writes.
+  // The patches whose bases are not among its own writes: where they start, and where those are.
+  absl::InlinedVector<std::size_t, kUsualReads> borrowers_;
+  std::shared_ptr<Memtable> lender_;
+  std::size_t patched_bytes_ = 0;  // What its patches may take in memory, even if they were undone.
   std::array<std::uint32_t, 4> recent_hashes_{};  // Of its latest writes, newest first.
 
   absl::InlinedVector<KeyRead, kUsualReads> key_reads_;

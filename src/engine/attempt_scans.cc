@@ -56,7 +56,8 @@ Task<Result<View>> Attempt::Look(FamilyIndex family, KeyRange range, std::size_t
       members ? 2 * (std::min(limit, kVisitsPerCall) + kLeastGapKeys) : SIZE_MAX;
   View view(family, std::move(range), tree_, place,
             {has_writes() ? Own() : nullptr, memtables_.active(), memtables_.frozen()},
-            {.values = limit, .visits = kVisitsPerCall, .dead_keys = dead_keys});
+            {.values = limit, .visits = kVisitsPerCall, .dead_keys = dead_keys},
+            context_.VisibleSlots(family));
   observed_index_ = std::max(observed_index_, view.newest_index());
   meter_.Spend(kLookCost + view.memory_bytes());
   co_return view;
@@ -66,10 +67,10 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
                                                        View::Visitor visit) {
   Meter::Loan loan(meter_);
   NEAP_CO_TRY(loan.Resize(view.memory_bytes()));
-  bool all_dead = true;
+  std::size_t live_keys = 0;
   const auto visit_alive = [&](const table::Entry& entry) {
     if (!Alive(entry.expiry)) return true;
-    if (std::exchange(all_dead, false) && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
+    if (live_keys++ == 0 && kVisitsPerCall - view.visits_left() > kLeastGapKeys) {
       NoteGap(view, std::string(entry.key));
     }
     meter_.NoteRead(1, entry.key.size() + (contents == Contents::kKeys ? 0 : entry.value.size()));
@@ -78,7 +79,11 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
   Result<std::optional<std::string>> next = co_await view.Walk(contents, meter_, visit_alive);
   meter_.Spend((kVisitsPerCall - view.visits_left()) * kVisitCost);
   if (meter_.starved()) co_return Meter::Starved();
-  if (all_dead && next && (*next || kVisitsPerCall - view.visits_left() >= kLeastGapKeys)) {
+  const std::size_t dead_keys = kVisitsPerCall - view.visits_left() - live_keys;
+  if (dead_keys > kLeastGapKeys + (2 * live_keys)) {
+    context_.on_dead_keys(view.family(), view.start(), dead_keys);
+  }
+  if (live_keys == 0 && next && (*next || kVisitsPerCall - view.visits_left() >= kLeastGapKeys)) {
     NoteGap(view, next->value_or(view.position()));
   }
   co_return next;
@@ -87,6 +92,7 @@ Task<Result<std::optional<std::string>>> Attempt::Walk(View& view, Contents cont
 std::string Attempt::SkipGap(FamilyIndex family, const KeyRange& range) {
   const Gap* gap = gaps_.Find(family, range.start);
   if (gap == nullptr || gap->last_expired > ToExpiry(now_)) return range.start;
+  if (gap->last_expired && sees_expired()) return range.start;
   Rare<"engine: a scan stepped over dead keys">();
   observed_index_ = std::max(observed_index_, gap->index);
   last_expired_ = std::max(last_expired_, gap->last_expired);
@@ -122,6 +128,7 @@ std::optional<std::string> Attempt::FirstOwnKey(FamilyIndex family, const std::s
 
 Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t limit,
                                  Contents contents) {
+  UseRange(family);
   if (range.empty()) co_return Page{};
   if (limit == 0) co_return Page{.next = std::move(range.start)};
   NEAP_CO_LET(View view, co_await Look(family, std::move(range), limit));
@@ -151,6 +158,7 @@ Task<Result<Page>> Attempt::Scan(FamilyIndex family, KeyRange range, std::size_t
 }
 
 Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
+  UseRange(family);
   const bool first = key_reads_.empty() && scans_ == 0 && !has_writes();
   Changes changes(family, query, meter_);
   if (first) listings_.push_back(changes);
@@ -208,8 +216,10 @@ Task<Result<Listing>> Attempt::List(FamilyIndex family, Query query) {
 }
 
 Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
+  UseRange(family);
   NEAP_CO_LET(View view, co_await Look(family, {std::move(start), {}}, kVisitsPerCall));
-  if (const table::Counts* counts = view.WholeRun(); counts && Alive(counts->first_expiry)) {
+  if (const table::Counts* counts = view.WholeRun(context_);
+      counts && Alive(counts->first_expiry)) {
     co_return Tally{counts->entries - counts->tombstones, view.Beyond()};
   }
   Tally tally;
@@ -223,11 +233,14 @@ Task<Result<Tally>> Attempt::Count(FamilyIndex family, std::string start) {
 
 Task<Result<Tally>> Attempt::CountAll(FamilyIndex family, std::string ticket) {
   NEAP_CO_LET(Tallies tallies, co_await CountFamilies({family}, std::move(ticket)));
-  co_return Tally{tallies.next ? 0 : tallies.keys.front(), std::move(tallies.next)};
+  if (tallies.next) co_return Tally{.next = std::move(tallies.next)};
+  if (format() < Format::kV6) co_return Tally{tallies.families.front().keys};
+  co_return tallies.families.front();
 }
 
 Task<Result<Tallies>> Attempt::CountFamilies(std::vector<FamilyIndex> families,
                                              std::string ticket) {
+  for (const FamilyIndex family : families) UseRange(family);
   NEAP_CO_LET(const Census::Ticket parsed, census_.Parse(ticket));
   time_use_.NoteCount(ticket.empty());
   std::optional<Census::Total> total;
@@ -241,7 +254,7 @@ Task<Result<Tallies>> Attempt::CountFamilies(std::vector<FamilyIndex> families,
   lag_ = total->lag;
   first_to_expire_ = total->first_to_expire;
   observed_index_ = total->index;
-  co_return Tallies{std::move(total->keys)};
+  co_return Tallies{std::move(total->families)};
 }
 
 }  // namespace neap::engine

@@ -103,7 +103,7 @@ Task<Result<>> Census::Pin(const Families& families, Meter& meter) {
   }
   view.number = next_number_++;
   view.frozen = memtables_.frozen();
-  view.total = {.keys = std::vector<std::uint64_t>(families.size()),
+  view.total = {.families = std::vector<Tally>(families.size()),
                 .time = journal.KeyNow(),
                 .lag = journal.Lag(),
                 .index = journal.last().index};
@@ -155,22 +155,28 @@ Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
     co_return 0;
   }
 
-  View view(family, pinned_->parts.back().keys, pinned_->parts.back().runs, {}, {active, frozen},
-            {.visits = kPageVisits});
+  const Part& part = pinned_->parts.back();
+  View view(family, part.keys, part.runs, part.purged_through, {}, {active, frozen},
+            {.visits = kPageVisits}, context_.VisibleSlots(family));
   Total total = pinned_->total;
   std::optional<Expiry> last_expired = pinned_->last_expired;
-  const auto alive = [&](const std::optional<Expiry>& expiry) {
-    if (expiry && *expiry <= ToExpiry(total.time)) return false;
-    total.first_to_expire = std::min(total.first_to_expire, expiry.value_or(Expiry::max()));
-    return true;
-  };
+  const Expiry now = ToExpiry(total.time);
   std::optional<std::string> next = view.Beyond();
-  if (const table::Counts* counts = view.WholeRun(); counts && alive(counts->first_expiry)) {
-    total.keys[of] += counts->entries - counts->tombstones;
+  Tally& tally = total.families[of];
+  // A run's summary does not say how many of its keys expire.
+  if (const table::Counts* counts = view.WholeRun(context_); counts && !counts->first_expiry) {
+    tally.keys += counts->entries - counts->tombstones;
+    tally.lasting += counts->entries - counts->tombstones;
   } else {
     const auto visit = [&](const table::Entry& entry) {
-      if (alive(entry.expiry)) {
-        ++total.keys[of];
+      if (!entry.expiry) {
+        ++tally.keys;
+        ++tally.lasting;
+      } else if (*entry.expiry > now) {
+        ++tally.keys;
+        ++tally.expiring;
+        tally.ttl_sum_ms += static_cast<double>((*entry.expiry - now).count());
+        total.first_to_expire = std::min(total.first_to_expire, *entry.expiry);
       } else {
         last_expired = std::max(last_expired, entry.expiry);
       }
@@ -225,6 +231,11 @@ void Census::YieldToPurge() {
   Rare<"engine: a count let go of its view for a purge">();
   pinned_.reset();
   ++drops_;
+}
+
+void Census::OnSlotsChanged() {
+  pinned_.reset();
+  finished_.clear();
 }
 
 void Census::Patrol() {

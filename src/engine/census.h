@@ -27,7 +27,7 @@ class Census {
  public:
   using Families = std::vector<FamilyIndex>;
   struct Total {
-    std::vector<std::uint64_t> keys;  // Of each family.
+    std::vector<Tally> families;
     Instant time{};
     Duration lag{};
     LogIndex index = 0;                      // It may be told once this entry has committed.
@@ -56,6 +56,8 @@ class Census {
   Task<Result<std::optional<Total>>> Advance(Families families, Ticket ticket, Meter& meter);
   // Call it after each change to the tree or the settings.
   void YieldToPurge();
+  // What it has counted so far may belong to another partition now.
+  void OnSlotsChanged();
 
  private:
   // What is left to count of one slice.

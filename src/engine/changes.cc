@@ -11,10 +11,28 @@ constexpr std::size_t kEntryCost = 32;
 
 }  // namespace
 
+void Changes::OnWrites(const Bytes& writes, const Memtable& memtable) {
+  logged_.push_back(writes);
+  any_ = true;
+  const FamilyKeys* const keys = memtable.keys(family_);
+  if (keys == nullptr || keys->buffer_bytes() == 0) return;
+  for (std::string_view rest = writes.view(); !rest.empty();) {
+    const Write write = TakeWrite(rest);
+    if (!write.patches || write.family != family_ || !query_.range.Contains(write.entry.key)) {
+      continue;
+    }
+    // Only a key's latest is kept, or each small patch would keep a copy of a large value.
+    const auto [place, fresh] = patched_.try_emplace(write.entry.key, logged_.size());
+    if (!fresh) logged_[std::exchange(place->second, logged_.size())] = {};
+    logged_.push_back(memtable.Patched(family_, write.entry.key));
+  }
+}
+
 Task<Result<>> Changes::Absorb(std::optional<std::string> reached) {
   if (!reached) reached = query_.range.end;
   const table::KeyRange listed{query_.range.start, std::move(reached)};
   const std::vector<Bytes> logged = std::exchange(logged_, {});
+  patched_.clear();
   for (const Bytes& writes : logged) {
     for (std::string_view rest = writes.view(); !rest.empty();) {
       if (meter_.ShouldRest()) co_await meter_.Rest();
@@ -28,7 +46,7 @@ Task<Result<>> Changes::Absorb(std::optional<std::string> reached) {
 
 std::size_t Changes::Note(const Write& write, const table::KeyRange& listed) {
   const table::Entry& entry = write.entry;
-  if (write.family != family_) return 0;
+  if (write.family != family_ || write.patches) return 0;
   if (write.deletes_range) {
     table::KeyRange range{std::string(entry.key), listed.end};
     if (write.end && listed.EndsAfter(*write.end)) range.end = *write.end;

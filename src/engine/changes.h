@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/meter.h"
 #include "engine/listing.h"
+#include "engine/memtable.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -26,10 +27,8 @@ class Changes : public internal::Linked {
   Changes(FamilyIndex family, const Query& query, Meter& meter)
       : family_(family), query_(query), meter_(meter) {}
 
-  void OnWrites(Bytes writes) {
-    logged_.push_back(std::move(writes));
-    any_ = true;
-  }
+  // The memtable has just taken them.
+  void OnWrites(const Bytes& writes, const Memtable& memtable);
   [[nodiscard]] bool any() const { return any_; }
 
   // Takes in what had been logged at the call, as far as it touches the keys before `reached`.
@@ -51,7 +50,8 @@ class Changes : public internal::Linked {
   FamilyIndex family_;
   const Query& query_;
   Meter& meter_;
-  std::vector<Bytes> logged_;
+  std::vector<Bytes> logged_;  // Patches are followed by puts of what they made.
+  std::map<std::string_view, std::size_t> patched_;  // Where those puts are.
   bool any_ = false;
   std::map<std::string, Change, std::less<>> keys_;  // Each is newer than any range that covers it.
   table::RangeSet deleted_;

@@ -7,11 +7,12 @@
 #include <cstddef>
 
 #include "base/meter.h"
+#include "base/sync.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
 
-// Any number of tasks may share it.
+// Any number of tasks may share it, and together they have one allowance in each turn.
 class ChoreMeter final : public Meter {
  public:
   explicit ChoreMeter(io::Runtime& runtime) : runtime_(runtime) {}
@@ -20,8 +21,10 @@ class ChoreMeter final : public Meter {
   [[nodiscard]] bool MustRest() override { return unrested_ >= kTurnCost; }
   [[nodiscard]] bool ShouldRest() override { return MustRest(); }
   Task<> Rest() override {
+    const Semaphore::Permit first = co_await line_.Acquire();
+    if (!MustRest()) co_return;
+    co_await io::Yield(runtime_);
     unrested_ = 0;
-    return io::Yield(runtime_);
   }
 
  private:
@@ -30,6 +33,7 @@ class ChoreMeter final : public Meter {
 
   io::Runtime& runtime_;
   std::size_t unrested_ = 0;
+  Semaphore line_{1};
 };
 
 }  // namespace neap::engine

@@ -36,12 +36,26 @@ constexpr int kPatience = 5;
 
 constexpr Duration kChangeDelay = 250ms;
 
-// Writers are slowed between these shares of deleted and overwritten bytes, which leaves room for a
-// sample's error before a half. But only if the files have grown: a mass delete is no cause.
-constexpr double kSlowAtShare = 0.36;
-constexpr double kSlowestAtShare = 0.44;
-constexpr std::uint64_t kGrowthShare = 16;
-constexpr std::uint64_t kLeastGrowthMemtables = 2;
+// Once a flood has overwritten this share of a database, that is cut into so many slices, unless
+// they would be too small.
+constexpr double kDeadShareToCut = 0.06;
+constexpr double kSlicesInFlood = 20;
+constexpr std::size_t kMostSlicesPerMemtable = 6;
+// In a flood, jobs' outputs come to at most the first share of the live data, unless they and the
+// files together are under the second.
+constexpr double kOutputShare = 0.22;
+constexpr double kRoomShare = 1.75;
+// A flood holds the loop for milliseconds at a time, and each sample needs a few turns of it.
+constexpr std::size_t kSamplesAtOnceInFlood = 16;
+constexpr Duration kFreeingInFlood = 100ms;
+
+// The dead keys that scans meet are charged to the slice where each batch of so many ends.
+constexpr std::uint64_t kDeadKeysAtOnce = 128 * kKiB;
+constexpr std::size_t kMostSlicesCharged = 256;
+// Writing an entry again takes as long as passing so many dead keys, and these bytes as passing
+// one.
+constexpr std::uint64_t kDeadKeysPerEntry = 4;
+constexpr std::uint64_t kBytesPerDeadKey = 32;
 
 bool IsMarked(const LiveSlice& slice) {
   return !slice.gone && (slice.wasteful || slice.runs.back()->wasteful);
@@ -62,22 +76,40 @@ Expiry TimeOfShare(std::vector<Fate> fates, double share) {
   return nth->dies;
 }
 
+// The more dead bytes a slice has, the more of the dead samples fell in it.
+std::vector<SliceRef> WorstFirst(const std::vector<Fate>& dead) {
+  std::vector<std::pair<std::size_t, SliceRef>> suspects;
+  for (const Fate& fate : dead) {
+    if (suspects.empty() || suspects.back().second != fate.slice)
+      suspects.emplace_back(0, fate.slice);
+    ++suspects.back().first;
+  }
+  std::ranges::sort(suspects, std::greater(), [](const auto& each) { return each.first; });
+  std::vector<SliceRef> slices;
+  slices.reserve(suspects.size());
+  for (auto& [samples, slice] : suspects) slices.push_back(std::move(slice));
+  return slices;
+}
+
 }  // namespace
 
-DeadSpace::DeadSpace(const Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
+DeadSpace::DeadSpace(Context& context, const Memtables& memtables, Tree& tree, Editor& editor,
                      Drainer& drainer, Flusher& flusher, Orphans& orphans, Tree::Observer marked)
     : context_(context),
+      memtables_(memtables),
       tree_(tree),
       editor_(editor),
       drainer_(drainer),
       flusher_(flusher),
       marked_(std::move(marked)),
       sampler_(context, memtables, tree, orphans),
+      pace_(context.shared.memory.limits().flush_bytes),
       timer_(context.shared.runtime) {}
 
 // After a power loss every database starts at once.
 void DeadSpace::Start() {
   started_ = true;
+  pace_.OnFiles(tree_.size_bytes(), context_.shared.runtime.Now());
   if (WorthLooking()) LookWithin(context_.shared.runtime.random().Between(0s, kUsual.delay));
 }
 
@@ -91,31 +123,70 @@ void DeadSpace::OnRefusal() {
   if (WorthLooking()) LookWithin(kUsual.delay);
 }
 
+void DeadSpace::OnDeadKeys(FamilyIndex family, std::string_view key, std::size_t count) {
+  uncharged_dead_keys_ += count;
+  if (uncharged_dead_keys_ < kDeadKeysAtOnce || !charging_.empty()) return;
+  uncharged_dead_keys_ = 0;
+  charging_.Spawn(ChargeForDeadKeys(family, std::string(key)));
+}
+
+Task<> DeadSpace::ChargeForDeadKeys(FamilyIndex family, std::string key) {
+  const Result<Place> place = co_await tree_.Locate(family, key);
+  if (!place) co_return;
+  const SliceRef slice = place->slice;
+  if (slice && (slice->gone || IsMarked(*slice))) co_return;
+  std::uint64_t price = memtables_.memory_bytes() / kBytesPerDeadKey;
+  for (const RunRef& run : slice ? slice->runs : Runs{}) {
+    price +=
+        (kDeadKeysPerEntry * run->record().counts.entries) + (run->size_bytes() / kBytesPerDeadKey);
+  }
+  const FileId oldest = slice ? slice->runs.back()->id() : FileId{};
+  if (dead_keys_.size() == kMostSlicesCharged) dead_keys_.clear();
+  dead_keys_[oldest] += kDeadKeysAtOnce;
+  if (dead_keys_[oldest] < price) co_return;
+
+  dead_keys_.erase(oldest);
+  Rare<"engine: scans keep meeting dead keys">();
+  if (!co_await flusher_.Flush()) co_return;
+  if (!slice || slice->gone || IsMarked(*slice) || slice->reserved() || !HasRoomToMark()) co_return;
+  slice->wasteful = true;
+  Mark(slice, 0);
+}
+
+bool DeadSpace::HasRoomToMark() {
+  CountMarks();
+  return wasteful_.size() < kMostMarked;
+}
+
+void DeadSpace::Mark(const SliceRef& slice, double dead_share) {
+  wasteful_.push_back({slice, (1 - dead_share) * static_cast<double>(SizeBytes(slice->runs))});
+  CountMarks();
+  marked_(slice);
+}
+
+void DeadSpace::CountMarks() {
+  std::erase_if(wasteful_, [](const Marked& each) { return !IsMarked(*each.slice); });
+  double dead_bytes = 0;
+  for (const auto& [slice, live_bytes] : wasteful_)
+    dead_bytes += std::max(static_cast<double>(SizeBytes(slice->runs)) - live_bytes, 0.0);
+  pace_.OnMarked(dead_bytes, context_.shared.runtime.Now());
+}
+
 void DeadSpace::OnChange() {
+  if (!started_) return;
+  pace_.OnFiles(tree_.size_bytes(), context_.shared.runtime.Now());
+  CountMarks();
   if (WorthLooking()) {
     LookWithin(kChangeDelay);
   } else {
     dead_bytes_ = 0;
-    replaced_share_ = 0;
+    context_.flood_cut_bytes = UINT64_MAX;
   }
-}
-
-double DeadSpace::Pressure() const {
-  if (replaced_share_ <= kSlowAtShare || tree_.size_bytes() <= least_bytes_ ||
-      std::ranges::none_of(wasteful_, [](const SliceRef& slice) { return IsMarked(*slice); })) {
-    return 0;
-  }
-  const std::uint64_t step =
-      std::max(least_bytes_ / kGrowthShare,
-               kLeastGrowthMemtables * context_.shared.memory.limits().flush_bytes);
-  return std::min(
-      (replaced_share_ - kSlowAtShare) / (kSlowestAtShare - kSlowAtShare),
-      (static_cast<double>(tree_.size_bytes() - least_bytes_) / static_cast<double>(step)) - 1);
 }
 
 bool DeadSpace::Pressed() const {
   const std::uint64_t quota = context_.settings.max_bytes;
-  return (quota > 0 && tree_.size_bytes() >= quota) || context_.journal.ShortOfSpace();
+  return (quota > 0 && tree_.own_bytes() >= quota) || context_.journal.ShortOfSpace();
 }
 
 bool DeadSpace::WorthLooking() const {
@@ -146,8 +217,11 @@ Task<> DeadSpace::LookWhileWanted() {
 Task<> DeadSpace::Look() {
   LookAt(co_await DropLapsedRuns(context_, tree_, editor_), kChangeDelay);
   const bool pressed = Pressed();
+  sampler_.set_foreign_keys_count(pressed);
   // Only slices are sampled and rewritten, so dead bytes in the top must come down to them.
   if (pressed) drainer_.DrainAll();
+  const io::Runtime& runtime = context_.shared.runtime;
+  sampler_.set_at_once(pace_.Flooded(runtime.Now()) ? kSamplesAtOnceInFlood : 1);
   const Policy& policy = pressed ? kPressed : kUsual;
   std::vector<Fate> fates = co_await sampler_.Draw(AllSlices(), kGlanceSamples);
   const auto mortal = [](const Fate& fate) { return fate.dies < Expiry::max(); };
@@ -157,14 +231,19 @@ Task<> DeadSpace::Look() {
   const Expiry now = ToExpiry(context_.Horizon());
   const double share = ShareDeadBy(fates, now);
   dead_bytes_ = static_cast<std::uint64_t>(share * static_cast<double>(tree_.size_bytes()));
-  replaced_share_ = ShareDeadBy(fates, Expiry::min());
-  if (replaced_share_ < kDeadShareToSearch || tree_.size_bytes() < least_bytes_) {
-    least_bytes_ = tree_.size_bytes();
-  }
+  const double replaced_share = ShareDeadBy(fates, Expiry::min());
+  pace_.OnSample(replaced_share);
+  const bool flooded = pace_.Flooded(runtime.Now());
+  const bool overwritten = flooded && !pressed && replaced_share >= kDeadShareToCut;
+  context_.flood_cut_bytes = flooded ? FloodCutBytes(overwritten) : UINT64_MAX;
+  if (overwritten) co_await MarkInFlood(fates);
+  if (pace_.Fierce(runtime.Now())) KeepUpWithFlood();
+  if (context_.flood_cut_bytes < UINT64_MAX) LookWithin(kUsual.delay);
 
   // It looks again when more has expired, and soon if enough is dead: the slices' samples may err.
   LookAt(TimeOfShare(fates, policy.slice_share), policy.delay);
   if (share < policy.database_share) co_return;
+  if (overwritten && replaced_share >= kDeadShareToSearch && !wasteful_.empty()) co_return;
 
   const auto drawn = static_cast<double>(fates.size());
   std::erase_if(fates, [now](const Fate& fate) { return fate.dies > now; });
@@ -190,20 +269,68 @@ void DeadSpace::SpareWhatWillLapse(std::vector<Fate>& dead, Expiry now) const {
   });
 }
 
-// The more dead bytes a slice has, the more of the dead samples fell in it.
-Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
-  std::vector<std::pair<std::size_t, SliceRef>> suspects;
-  for (const Fate& fate : fates) {
-    if (suspects.empty() || suspects.back().second != fate.slice)
-      suspects.emplace_back(0, fate.slice);
-    ++suspects.back().first;
-  }
-  std::ranges::sort(suspects, std::greater(), [](const auto& each) { return each.first; });
+std::uint64_t DeadSpace::FloodCutBytes(bool overwritten) const {
+  const auto part_bytes = static_cast<std::uint64_t>(pace_.live_bytes() / kSlicesInFlood);
+  if (!overwritten && tree_.size_bytes() < kLeastSplitInLoad) return UINT64_MAX;
+  return std::max(part_bytes, context_.shared.memory.limits().flush_bytes / kMostSlicesPerMemtable);
+}
+
+// At the host's easy pace, inputs would wait to be freed in ever greater numbers. And all that is
+// written while a slice is being cut has to be cut again.
+void DeadSpace::KeepUpWithFlood() {
+  files::Errands& errands = context_.shared.store.errands();
+  errands.shredder().Hasten(context_.db, kFreeingInFlood);
+  const double large_bytes = kLeastPartsToCut * static_cast<double>(context_.flood_cut_bytes);
+  const auto being_cut = [large_bytes](const SliceRef& slice) {
+    return slice->reserved() && static_cast<double>(SizeBytes(slice->runs)) >= large_bytes;
+  };
+  if (!wasteful_.empty() || std::ranges::any_of(AllSlices(), being_cut))
+    errands.Hurry(context_.db, files::Purpose::kJob);
+}
+
+bool DeadSpace::HasRoomForOutput(const LiveSlice& slice) const {
+  const auto file_bytes = static_cast<double>(tree_.size_bytes());
+  const double live_bytes = pace_.live_bytes();
+  double bytes = live_bytes * static_cast<double>(SizeBytes(slice.runs)) / file_bytes;
+  for (const Marked& each : wasteful_) bytes += each.live_bytes;
+  return wasteful_.empty() ||
+         bytes <= std::max(kOutputShare * live_bytes, (kRoomShare * live_bytes) - file_bytes);
+}
+
+// Even keys make all slices alike at first. If each waited to be worth its own rewrite, they would
+// all come due at once. So the worst go as soon as the database as a whole is dead enough.
+Task<> DeadSpace::MarkInFlood(std::vector<Fate> fates) {
+  const auto cut_bytes = static_cast<double>(context_.flood_cut_bytes);
+  const bool due = ShareDeadBy(fates, Expiry::min()) >= kDeadShareToSearch || pace_.Pressure() > 0;
+  std::erase_if(fates, [](const Fate& fate) { return fate.dies > Expiry::min(); });
 
   std::size_t judged = 0;
-  for (const auto& [samples, slice] : suspects) {
-    std::erase_if(wasteful_, [](const SliceRef& each) { return !IsMarked(*each); });
-    if (wasteful_.size() == kMostMarked || judged == kMostSlicesJudged) break;
+  for (const SliceRef& slice : WorstFirst(fates)) {
+    if (!HasRoomToMark() || judged == kMostSlicesJudged) break;
+    if (slice->gone || IsMarked(*slice) || slice->reserved()) continue;
+    const double parts = static_cast<double>(SizeBytes(slice->runs)) / cut_bytes;
+    // A cut would keep runs that expire from leaving by themselves.
+    if ((!due && (parts < kLeastPartsToCut || GoneBy(slice->runs))) || !HasRoomForOutput(*slice) ||
+        !EndsBeforeDeadline(context_, slice->state, SizeBytes(slice->runs))) {
+      continue;
+    }
+    ++judged;
+    const FileId judged_file = slice->runs.back()->id();
+    const std::vector<Fate> own = co_await sampler_.Draw({slice}, kUsual.samples);
+    if (slice->gone || slice->runs.back()->id() != judged_file || slice->reserved()) continue;
+    const double share = ShareDeadBy(own, Expiry::min());
+    const bool large = share >= kDeadShareToCut && (1 - share) * parts >= kLeastPartsToCut;
+    if (!large && (!due || share < kDeadShareToSearch)) continue;
+    if (large) Rare<"engine: a slice was cut for a flood of overwrites">();
+    slice->wasteful = true;
+    Mark(slice, share);
+  }
+}
+
+Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
+  std::size_t judged = 0;
+  for (const SliceRef& slice : WorstFirst(fates)) {
+    if (!HasRoomToMark() || judged == kMostSlicesJudged) break;
     if (slice->gone || IsMarked(*slice) || slice->reserved()) continue;
     ++judged;
     const FileId judged_file = slice->runs.back()->id();
@@ -219,8 +346,7 @@ Task<> DeadSpace::MarkWorst(std::vector<Fate> fates, double least_share) {
     const bool alone = oldest->size_bytes() < SizeBytes(slice->runs) * 3 / 4 &&
                        ShareDeadBy(own, now) >= share * 3 / 4;
     (alone ? oldest->wasteful : slice->wasteful) = true;
-    wasteful_.push_back(slice);
-    marked_(slice);
+    Mark(slice, share);
   }
 }
 

@@ -208,9 +208,10 @@ std::optional<std::vector<Excerpt>> Editor::Unflushed(const Reserving& request) 
     const Place place = tree_.PlaceOf(slice);
     FamilyKeys* keys = memtables_.active()->keys(slice->family);
     Excerpt& excerpt = excerpts.emplace_back();
-    if (keys != nullptr) excerpt = keys->Cut(place.bounds, {.visits = request.most_keys});
+    if (keys != nullptr) {
+      excerpt = keys->Cut(place.bounds, {.visits = request.most_keys}, memtables_.active());
+    }
     if (excerpt.stop) return std::nullopt;
-    excerpt.owner = memtables_.active();
   }
   return excerpts;
 }

@@ -1,5 +1,7 @@
 #include "engine/engine.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -9,6 +11,7 @@
 #include "engine/agenda.h"
 #include "engine/attempt.h"
 #include "engine/census.h"
+#include "engine/cessions.h"
 #include "engine/chore_meter.h"
 #include "engine/context.h"
 #include "engine/dead_space.h"
@@ -18,6 +21,7 @@
 #include "engine/memtable.h"
 #include "engine/old_top.h"
 #include "engine/orphans.h"
+#include "engine/owned_slots.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
 #include "engine/salvager.h"
@@ -105,7 +109,8 @@ struct Engine::Parts {
         Journal& journal)
       : chores(shared.runtime), context{shared, db, settings, manifest, journal, chores} {}
 
-  Task<Result<LogIndex>> Try(Intent intent, Body body, Sleepers::Stay* stay = nullptr);
+  Task<Result<LogIndex>> Try(Intent intent, Body body, std::optional<Uptime>* began = nullptr,
+                             Sleepers::Stay* stay = nullptr);
   void Examine(Attempt& attempt, const Turn& turn, RunFacts& run) const;
   [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
   Task<Result<>> Vet(Intent intent, Attempt& attempt);
@@ -115,7 +120,7 @@ struct Engine::Parts {
   Result<LogIndex> Log(Attempt& attempt, const Intent& intent, Sleepers::Stay* stay);
   LogIndex Append(Attempt& attempt);
   LogIndex LastToAwait(const Attempt& attempt);
-  void Absorb(LogIndex index, Instant time, Bytes writes);
+  void Absorb(LogIndex index, Instant time, const Bytes& writes);
   Task<> AbsorbGradually(LogIndex index, Instant time, Bytes writes);
 
   ChoreMeter chores;
@@ -135,6 +140,7 @@ struct Engine::Parts {
   Salvager salvager{context, tree, editor};
   Drainer drainer{context, tree, editor};
   Flusher flusher{context, memtables, tree, editor, drainer};
+  Cessions cessions{context, tree, editor, flusher, writers};
   Jobs jobs{context, memtables, tree, editor, flusher, orphans};
   Agenda agenda{context, tree, editor, jobs};
   Tree::Observer marked = [this](const SliceRef& slice) { agenda.OnSlice(slice); };
@@ -176,6 +182,13 @@ void Engine::Adopt(Memtable&& replayed) {
 void Engine::Start() {
   Context& context = parts_->context;
   context.in_service = context.journal.Now();
+  if (context.slots() != nullptr && parts_->tree.size_bytes() == 0 &&
+      parts_->memtables.active()->empty())
+    context.unstored_slots = context.SlotCount();
+  if (const std::size_t misfits = parts_->memtables.active()->misfits()) {
+    spdlog::error("database {:016x}: its log has {} patches that no primary could have logged",
+                  static_cast<std::uint64_t>(context.db), misfits);
+  }
   parts_->memtables.Inherit(context.manifest.flushed_index);
   const Duration interval = context.settings.interval;
   if (TopIsFrom(context.manifest, context.in_service + kTimeToFindOut - interval)) {
@@ -187,7 +200,11 @@ void Engine::Start() {
   parts_->agenda.Start();
   parts_->drainer.Wake();
   parts_->dead_space.Start();
+  parts_->cessions.OnSettings();
+  context.on_dead_keys = std::bind_front(&DeadSpace::OnDeadKeys, &parts_->dead_space);
 }
+
+void Engine::StartFlushing() { parts_->flusher.Start(); }
 
 void Engine::OnEdit(const Edit& edit) {
   Parts& parts = *parts_;
@@ -198,6 +215,10 @@ void Engine::OnEdit(const Edit& edit) {
   if (!parts.tree.Apply(edit, changed)) return;
   parts.dead_space.OnChange();
   parts.census.YieldToPurge();
+  if (edit.cession || edit.shared_through) {
+    parts.census.OnSlotsChanged();
+    parts.sleepers.EndVigils();
+  }
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
     if (const std::shared_ptr<Memtable>& flushed = parts.memtables.frozen()) {
@@ -211,6 +232,7 @@ void Engine::OnEdit(const Edit& edit) {
 void Engine::OnSettings() {
   parts_->census.YieldToPurge();
   parts_->flusher.OnSettings();
+  parts_->cessions.OnSettings();
   parts_->drainer.Wake();
   parts_->agenda.OnSettings();
   parts_->dead_space.OnChange();
@@ -236,9 +258,10 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   while (Signal* const obstacle = fence != nullptr ? fence->Obstacle() : nullptr) {
     co_await obstacle->Wait();
   }
+  std::optional<Uptime> began;
   for (Sleepers::Stay stay(parts_->sleepers);;) {
     Result<LogIndex> awaited =
-        co_await parts_->Try(intent, body, fence != nullptr ? &stay : nullptr);
+        co_await parts_->Try(intent, body, &began, fence != nullptr ? &stay : nullptr);
     meter.End();
     if (!awaited && meter.starved()) {
       NEAP_CO_TRY(co_await meter.AwaitMemory());
@@ -258,7 +281,8 @@ Task<Result<LogIndex>> Engine::Transact(Intent intent, Body body) {
   }
 }
 
-Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, Sleepers::Stay* stay) {
+Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, std::optional<Uptime>* began,
+                                          Sleepers::Stay* stay) {
   Meter& meter = *intent.meter;
   if (meter.MustRest()) co_await meter.Rest();
   if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
@@ -268,6 +292,7 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, Sleepers::St
   Duration doubted{};
   Attempt::Series series{.writes = intent.writes,
                          .upkeep = intent.upkeep,
+                         .began = began != nullptr ? *began : std::nullopt,
                          .hold = loners.Has(intent) ? Hold::kEveryone : Hold::kNobody};
   for (bool first = true;; first = false) {
     if (series.hold == Hold::kNobody) turn.Give();
@@ -277,6 +302,8 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, Sleepers::St
     Attempt attempt(context, memtables, tree, watchlist, gaps, listings, sleepers, accesses, census,
                     meter, series);
     attempts.push_back(attempt);
+    if (intent.upkeep && context.journal.KeepsExpired()) attempt.SeeExpired();
+    if (began != nullptr) *began = series.began;
     turn.HoldOff(series.hold, attempt.key_time());
 
     const Result<> ran = co_await body(attempt);
@@ -387,6 +414,7 @@ Result<LogIndex> Engine::Parts::Log(Attempt& attempt, const Intent& intent, Slee
   if (attempt.meter().starved()) return Meter::Starved();
   if (attempt.has_writes()) {
     NEAP_TRY(range_load.Check(attempt.writes(), attempt.hidden_family()));
+    if (context.slots() != nullptr) NEAP_TRY(CheckOwned(context, attempt.writes()));
     if (fence != nullptr) NEAP_TRY(fence->Pass());
     if (fence != nullptr) fence->OnLogging();
   }
@@ -407,18 +435,19 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
   context.shared.counters.logged_bytes += writes.size();
   throttle.Charge(writes.size());
   quota.OnLogged(*attempt.queue_work());
+  dead_space.OnLogged(writes.size());
   const LogIndex index = journal.Append(writes);
   if (attempt.Backdated()) context.backdated_index = index;
   attempt.meter().Logged(writes.size());
   std::string_view rest = writes.view();
   std::ignore = TakeWrites(rest);
   if (rest.empty()) {
-    Absorb(index, journal.logged_time(), std::move(writes));
+    Absorb(index, journal.logged_time(), writes);
   } else {
     memtables.FallBehind();
     absorbing.Spawn(AbsorbGradually(index, journal.logged_time(), std::move(writes)));
   }
-  if (!leftover.empty()) sleepers.OnWrites(leftover);
+  if (!leftover.empty()) sleepers.OnWrites(leftover, *memtables.active());
   return index;
 }
 
@@ -431,12 +460,15 @@ LogIndex Engine::Parts::LastToAwait(const Attempt& attempt) {
   return journal.last().index;
 }
 
-void Engine::Parts::Absorb(LogIndex index, Instant time, Bytes writes) {
-  for (Changes& changes : listings) changes.OnWrites(writes);
+void Engine::Parts::Absorb(LogIndex index, Instant time, const Bytes& writes) {
+  Memtable& memtable = *memtables.active();
+  const std::size_t misfits = memtable.misfits();
+  memtable.Add(index, time, writes);
+  NEAP_CHECK(memtable.misfits() == misfits);
+  for (Changes& changes : listings) changes.OnWrites(writes, memtable);
   watchlist.OnWrites(writes.view(), index);
   gaps.OnWrites(writes.view());
-  sleepers.OnWrites(writes);
-  memtables.active()->Add(index, time, std::move(writes));
+  sleepers.OnWrites(writes, memtable);
   flusher.OnMemory();
   dead_space.OnWrite();
 }
@@ -464,6 +496,14 @@ std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock 
 Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }
 
 Task<Result<Snapshot>> Engine::TakeSnapshot() { co_return co_await parts_->flusher.TakeSnapshot(); }
+
+Task<Result<Snapshot>> Engine::Cede(Cession cession) {
+  co_return co_await parts_->cessions.Cede(std::move(cession));
+}
+
+bool Engine::ceding() const { return parts_->context.manifest.cession.has_value(); }
+
+Task<Semaphore::Permit> Engine::HoldWrites() { co_return co_await parts_->writers.Acquire(); }
 
 Task<Result<Salvaged>> Engine::Salvage(std::vector<FileId> files, Mend mend) {
   co_return co_await parts_->salvager.SalvageOne(files, mend);

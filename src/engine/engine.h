@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/sync.h"
 #include "base/task.h"
 #include "engine/journal.h"
 #include "engine/manifest.h"
@@ -87,11 +88,13 @@ class Engine {
   void PutDownLines();
   // Comes after Adopt. The database is back in service: flushes and jobs may begin.
   void Start();
+  // In place of Start, for an engine that only turns replayed writes into files.
+  void StartFlushing();
   // Right after each Apply to the manifest, before Start too.
   void OnEdit(const Edit& edit);
   // The Settings changed, or Shared::pool_paused did.
   void OnSettings();
-  // A backup's disk has filled up.
+  // A follower's disk has filled up.
   void OnShortOfSpace();
   // Whether its last flush or its last rewrite failed.
   [[nodiscard]] bool failing() const;
@@ -112,6 +115,12 @@ class Engine {
   Task<Result<>> Flush();
   // Flushes, and returns a moment during the call.
   Task<Result<Snapshot>> TakeSnapshot();
+  // No transaction logs a write while the permit lives, which must not be longer than the engine.
+  Task<Semaphore::Permit> HoldWrites();
+  // Gives up the slots, unless it has already, and returns a moment after that. It keeps their keys
+  // until Settings::first_slots has none of them.
+  Task<Result<Snapshot>> Cede(Cession cession);
+  [[nodiscard]] bool ceding() const;
   // Puts it into the manifest, as format 3 has it.
   Task<Result<>> StoreSetback(clock::Setback setback);
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it

@@ -3,6 +3,9 @@
 // It points into the logged bytes and copies none. A write costs one probe of a hash table. Keys
 // are put in order only when something asks for that, so most are sorted once, by the flush, off
 // the loop.
+//
+// Only a value that has been patched has a buffer of its own. The next patch changes that in place,
+// unless someone else holds it. So whoever holds it goes on seeing one moment.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -10,6 +13,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -28,9 +32,14 @@ struct HashedKey {
 
 class FamilyKeys {
  public:
+  using Buffer = std::shared_ptr<char[]>;  // NOLINT(*-avoid-c-arrays): its size is not fixed
+
+  // It lasts until the next write, unless Memtable::Share is used.
   struct Hit {
     table::Entry entry;  // A tombstone if a range delete covers the key.
     LogIndex index = 0;
+    std::string_view write;          // Encoded, and never a patch. Empty for a range delete.
+    const Buffer* buffer = nullptr;  // Where that lies, if not in the log.
   };
 
   // Where Cut stops early.
@@ -41,6 +50,10 @@ class FamilyKeys {
   };
 
   void Add(const HashedKey& key, std::string_view encoded, LogIndex index);
+  // `base` is the key's last write, here or elsewhere. Returns false, having done nothing, if the
+  // patch does not fit it.
+  [[nodiscard]] bool Patch(const HashedKey& key, const Write& patch, const Hit& base,
+                           LogIndex index);
   void Delete(std::string_view start, std::optional<std::string_view> end, LogIndex index);
 
   // Asks for the memory that adding or finding this hash will need.
@@ -61,15 +74,18 @@ class FamilyKeys {
 
   [[nodiscard]] LogIndex newest_index() const { return newest_index_; }
   [[nodiscard]] std::size_t keys() const { return slots_.size(); }
+  [[nodiscard]] std::size_t buffer_bytes() const { return buffer_bytes_; }
   [[nodiscard]] std::size_t ranges() const { return ranges_.size(); }
   [[nodiscard]] std::size_t unordered_keys() const { return slots_.size() - order_.size(); }
 
   // Puts up to `count` more keys in order.
   void Order(std::size_t count);
-  // It first orders all the keys. Neither this nor Sorted gives the excerpt its owner.
-  [[nodiscard]] Excerpt Cut(const table::KeyRange& range, Limits limits);
+  // It first orders all the keys. Unless it is given the memtable to hold, the excerpt lasts only
+  // until the next write.
+  [[nodiscard]] Excerpt Cut(const table::KeyRange& range, Limits limits,
+                            std::shared_ptr<const void> memtable = nullptr);
   // Another thread may call this while nothing is being added or deleted.
-  [[nodiscard]] Excerpt Sorted() const;
+  [[nodiscard]] Excerpt Sorted(std::shared_ptr<const void> memtable) const;
 
  private:
   // `turn` orders the writes of one log entry.
@@ -78,8 +94,14 @@ class FamilyKeys {
     std::uint32_t size;
     std::uint32_t turn;
     LogIndex index;
+    std::uint32_t revision_plus_one = 0;  // Zero if the key has never been patched.
 
     [[nodiscard]] std::string_view write() const { return {data, size}; }
+  };
+  struct Revision {
+    Buffer buffer;  // Null if the key's last write is in the log.
+    std::size_t size_bytes = 0;
+    std::string_view key;  // In the log, so it stays where it is.
   };
   struct Range {
     std::optional<std::string_view> end;
@@ -100,6 +122,10 @@ class FamilyKeys {
     return (cell + 1) & (cells_.size() - 1);
   }
   void Grow();
+  // The key's, which is made if need be, for its next write.
+  Slot& Claim(const HashedKey& key, LogIndex index);
+  [[nodiscard]] const Buffer* BufferOf(const Slot& slot) const;
+  void Include(const Slot& slot, Excerpt& excerpt, std::vector<Buffer>& buffers) const;
   void SplitRangeAt(std::string_view key);
   [[nodiscard]] const Range* Covering(std::string_view key) const;
   [[nodiscard]] bool Shadowed(std::string_view key, const Slot& slot) const;
@@ -109,6 +135,8 @@ class FamilyKeys {
   std::vector<Cell> cells_;  // Linear probing, at most half full.
   absl::btree_map<std::string_view, std::uint32_t> order_;  // Of the first so many slots.
   absl::btree_map<std::string_view, Range> ranges_;         // By start. No two overlap.
+  std::vector<Revision> revisions_;
+  std::size_t buffer_bytes_ = 0;
   std::uint32_t turns_ = 0;
   LogIndex newest_index_ = 0;
   LogIndex newest_range_index_ = 0;

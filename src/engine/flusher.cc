@@ -97,6 +97,21 @@ Task<Result<Snapshot>> Flusher::TakeSnapshot() {
   return snapshot_waiters_.emplace_back().Get();
 }
 
+Task<Result<Snapshot>> Flusher::TakeSnapshotAfter(Editor::Step first) {
+  const Promise<Result<Snapshot>> snapshot;
+  Editor::Step both = [this, first, snapshot] { return StepAfter(first, snapshot); };
+  NEAP_CO_TRY(co_await editor_.Run(std::move(both)));
+  co_return co_await snapshot.Get();
+}
+
+Task<Result<>> Flusher::StepAfter(Editor::Step first, Promise<Result<Snapshot>> snapshot) {
+  NEAP_CO_TRY(co_await first());
+  snapshot_waiters_.push_back(std::move(snapshot));
+  const Result<> flushed = co_await Step();
+  if (!flushed) Request();
+  co_return flushed;
+}
+
 Task<> Flusher::FlushWhileWanted() {
   io::Runtime& runtime = context_.shared.runtime;
   auto backoff = schedule::Backoff::Urgent(context_.settings.identity, runtime.random().Next());
@@ -161,9 +176,10 @@ Task<Result<>> Flusher::Write(LogIndex through) {
   };
   std::vector<std::size_t> left_in_top(tree_.families());
   {
-    // After a failure, which may have been a damaged run, the flush does without folding.
+    // After a failure, which may have been a damaged run, the flush does without folding. So it
+    // does while ceded slots are waiting for it.
     Intake intake(context_, tree_,
-                  {.fold = failure_.empty(),
+                  {.fold = failure_.empty() && !context_.manifest.cession,
                    .oldest_write = flushed->oldest_time(),
                    .flushed_index = through,
                    .through = std::min(flushed->newest_time(), context_.LogHorizon()),
@@ -190,12 +206,11 @@ Task<std::shared_ptr<const Excerpt>> Flusher::Sort(FamilyIndex family) {
   // Sorting fewer keys than this is quicker than handing them to another thread.
   constexpr std::size_t kInlineKeys = 256;
   const FamilyKeys* keys = memtables_.frozen()->keys(family);
-  const auto sort = [owner = memtables_.frozen(), keys] { return keys->Sorted(); };
+  const auto sort = [owner = memtables_.frozen(), keys] { return keys->Sorted(owner); };
   const auto all =
       std::make_shared<Excerpt>(keys->keys() + keys->ranges() < kInlineKeys
                                     ? sort()
                                     : co_await io::Offload(context_.shared.runtime, sort));
-  all->owner = memtables_.frozen();
   co_return all;
 }
 
@@ -234,8 +249,9 @@ Task<Result<std::size_t>> Flusher::Distribute(FamilyIndex family,
     }
   }
 
-  const bool many = small.size() * small_bytes >= flush_bytes / 2 ||
-                    (context_.Pressed() && small.size() >= kManyWhenPressed);
+  const bool many =
+      small.size() * small_bytes >= flush_bytes / 2 ||
+      ((context_.Pressed() || context_.manifest.cession) && small.size() >= kManyWhenPressed);
   if (!use_top || !many) {
     for (auto& [slice, part] : small) NEAP_CO_TRY(co_await intake.Add(slice, std::move(part)));
     co_return 0;

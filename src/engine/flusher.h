@@ -33,6 +33,8 @@ class Flusher {
   void Request();
   Task<Result<>> Flush();
   Task<Result<Snapshot>> TakeSnapshot();
+  // No other edit comes between `first` and the flush.
+  Task<Result<Snapshot>> TakeSnapshotAfter(Editor::Step first);
 
   [[nodiscard]] const MemoryBudget::Account& account() const { return account_; }
   // In memtables: the unflushed writes, less as much of the running flush as it should have done by
@@ -45,6 +47,7 @@ class Flusher {
   void SetAgeTimer();
   Task<> FlushWhileWanted();
   Task<Result<>> Step();
+  Task<Result<>> StepAfter(Editor::Step first, Promise<Result<Snapshot>> snapshot);
   Task<> Thaw();
   Task<Result<>> Write(LogIndex through);
   // Shares out one family's writes between its slices and its top. Returns how many slices' parts

@@ -2,6 +2,9 @@
 
 #include "base/check.h"
 
+#include "engine/members.h"
+#include "table/fetches.h"
+
 namespace neap::engine {
 namespace {
 
@@ -22,6 +25,10 @@ void Glance::Allowance::Spend(std::size_t cost) {
   starved_ = starved_ || cost_ > kMostCost;
 }
 
+Glance::~Glance() {
+  if (allowance_.starved() && depth_.fetches != nullptr) depth_.fetches->DropWanted();
+}
+
 Failure Glance::GiveUp() const {
   allowance_.Starve();
   return Fail(ErrorKind::kUnavailable, "it takes more than a glance");
@@ -35,10 +42,12 @@ Instant Glance::now() const {
 
 Task<Result<std::optional<Value>>> Glance::Get(FamilyIndex family, std::string_view key) {
   NEAP_CHECK(family < tree_.families());
+  UseKey(family, key);
+  if (slot_use() == nullptr && context_.Hides(family, key)) co_return GiveUp();
   allowance_.Spend(kOperationCost / 2 + key.size());
   std::optional<table::Found> found = Find(family, key);
   if (found) allowance_.Spend(found->value.size());
-  if (!found || gave_up()) co_return GiveUp();
+  if (!found || allowance_.starved()) co_return GiveUp();
   if (found->kind != table::Found::Kind::kValue) co_return std::nullopt;
   // Before a key is seen to have expired, the log may have to record the time.
   if (found->expiry && *found->expiry <= ToExpiry(now())) co_return GiveUp();
@@ -58,7 +67,15 @@ std::optional<table::Found> Glance::Find(FamilyIndex family, std::string_view ke
     return table::Found{table::Found::Kind::kValue, Bytes(nullptr, entry.value), entry.expiry,
                         entry.typed, entry.expiry_owner};
   }
-  return tree_.Glance(family, table::Probe(key, allowance_), depth_);
+  const auto put_off = [this] { return depth_.fetches ? depth_.fetches->lookups_put_off() : 0; };
+  const std::size_t before = put_off();
+  std::optional<table::Found> found = tree_.Glance(family, table::Probe(key, allowance_), depth_);
+  // One page leads to the next, so the loop reads those, with their neighbours.
+  if (put_off() == before || (family == hidden_family() && PagesPrefixBytes(key) > 0)) return found;
+  // Nothing that it says from here on is told. It goes on only to find all the blocks that it
+  // lacks.
+  guessed_ = true;
+  return table::Found{};
 }
 
 }  // namespace neap::engine

@@ -30,6 +30,10 @@ class Glance final : public Transaction {
         depth_(depth),
         clock_(clock) {}
 
+  Glance(const Glance&) = delete;
+  Glance& operator=(const Glance&) = delete;
+  ~Glance();
+
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] Meter& meter() const override { return allowance_; }
   [[nodiscard]] Format format() const override { return context_.shared.runtime.format(); }
@@ -37,6 +41,7 @@ class Glance final : public Transaction {
   [[nodiscard]] FamilyIndex hidden_family() const override {
     return context_.settings.hidden_family();
   }
+  [[nodiscard]] const SlotSet* slots() const override { return context_.slots(); }
 
   // The value is good only until the loop goes on.
   Task<Result<std::optional<Value>>> Get(FamilyIndex family, std::string_view key) override;
@@ -67,7 +72,7 @@ class Glance final : public Transaction {
   void AskForMending() override { GiveUp(); }
   void Undo(std::size_t) override {}
 
-  [[nodiscard]] bool gave_up() const { return allowance_.starved(); }
+  [[nodiscard]] bool gave_up() const { return allowance_.starved() || guessed_; }
   // The newest log entry that it read.
   [[nodiscard]] LogIndex observed_index() const { return observed_index_; }
 
@@ -102,6 +107,7 @@ class Glance final : public Transaction {
   mutable std::optional<Instant> now_;  // Most reads never ask.
   mutable Allowance allowance_;
   LogIndex observed_index_ = 0;
+  bool guessed_ = false;  // It has called a key absent whose block has yet to be fetched.
 };
 
 }  // namespace neap::engine

@@ -32,6 +32,7 @@ Result<Change> PlanMerge(const Context& context, const Merged& merged) {
   }
   stack.state.purged_through =
       std::max(stack.state.purged_through, merged.purged_through.value_or(Instant{}));
+  if (!context.MayHoldForeignKeys(stack.state.purged_through)) stack.foreign_bytes = 0;
   return Change{merged.slice->family, {merged.slice}, {std::move(stack)}};
 }
 
@@ -171,6 +172,10 @@ std::vector<Stack> Installer::NewStacks(const Rewritten& rewritten, std::vector<
   }
   for (std::size_t i = 0; i < stacks.size(); ++i) {
     stacks[i].runs = std::move(runs[i]);
+    if (context_.slots() != nullptr) {
+      const std::size_t ceded_since = rewritten.kept_slots - context_.SlotCount();
+      stacks[i].foreign_bytes = SizeBytes(stacks[i].runs) * ceded_since / rewritten.kept_slots;
+    }
     if (rewritten.ahead_index > context_.manifest.flushed_index) {
       stacks[i].ahead_index = rewritten.ahead_index;
     }

@@ -31,6 +31,7 @@ struct Rewritten {
   // Each output, beneath its part of any later runs that have been cut already. There is always one
   // stack, if only for those.
   std::vector<Runs> stacks;
+  std::size_t kept_slots = kHashSlots;  // How many the outputs have the keys of.
 };
 
 // The runs that were flushed onto a rewrite's slices while it ran, and are not among its inputs.

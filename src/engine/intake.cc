@@ -97,11 +97,14 @@ LogIndex Intake::TopIndex(FamilyIndex family) const {
 
 // Keys that come in order would be merged in their slice and then split off it, so written three
 // times. Once the slice is large enough never to be joined again, they begin the next one instead.
+// In a flood they do so sooner.
 bool Intake::BeginsSlice(const Excerpt& excerpt, const LiveSlice& slice) const {
   const std::uint64_t slice_bytes = context_.settings.slice_bytes;
+  const std::uint64_t in_flood_bytes =
+      std::max(context_.flood_cut_bytes, kLeastSplitInLoad / kLeastPartsToCut);
   if (!options_.flushed_index || excerpt.items.empty() || !excerpt.deleted.empty() ||
       slice.reserved() || IsBlind(slice) || !tree_.Above(slice).empty() ||
-      SizeBytes(slice.runs) <= slice_bytes / 2 ||
+      SizeBytes(slice.runs) <= std::min(slice_bytes / 2, in_flood_bytes) ||
       EntryOf(excerpt.items.front().write).key <= GreatestKey(slice.runs)) {
     return false;
   }

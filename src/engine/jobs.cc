@@ -8,6 +8,7 @@
 #include "engine/lapsed.h"
 #include "engine/latecomers.h"
 #include "engine/merge_policy.h"
+#include "engine/owned_slots.h"
 #include "engine/run_builder.h"
 #include "engine/stacking.h"
 #include "schedule/backoff.h"
@@ -91,7 +92,10 @@ std::uint64_t CutBytesFor(const Context& context, schedule::Cause cause, const R
   const std::uint64_t cut = std::min(JobSizeOf(context).CutBytes(), slowdown.CutBytes());
   const std::uint64_t bytes = SizeBytes(inputs);
   const bool spared = context.Pressed() && cause == schedule::Cause::kPeriodic && bytes / 2 < cut;
-  return spared ? 2 * cut : cut;
+  if (spared) return 2 * cut;
+  return bytes / kLeastPartsToCut < context.flood_cut_bytes
+             ? cut
+             : std::min(cut, context.flood_cut_bytes);
 }
 
 // `older`, under a run that has only the range deletes of `newer`. Those can stand for far older
@@ -128,14 +132,18 @@ Runs Jobs::MergeInputs(const LiveSlice& slice) const {
   if (slice.gone) return {};
   const RunRef& oldest = slice.runs.back();
   if (oldest->wasteful && !oldest->merging && !oldest->reserved) return {oldest};
+  // What lies above a slice that a flood is cutting will have to be cut too.
+  const bool cutting =
+      slice.reserved() && SizeBytes(slice.runs) / kLeastPartsToCut >= context_.flood_cut_bytes;
+  if (cutting && slice.runs.size() <= 2 * kMostRuns) return {};
 
   const Settings& settings = context_.settings;
   const std::vector<std::uint64_t> sizes = LiveSlice::FreeSizes(slice.runs);
   const Expiry now = ToExpiry(context_.Horizon());
   Runs inputs = slice.runs;
-  // Those that outlive an interval are joined by the periodic rewrite anyway.
+  // Those that live much longer make so little work that it is not worth more runs.
   if (GoneBy(slice.runs).value_or(Expiry::max()) <=
-      ToExpiry(now + settings.interval + LapseSlack(context_))) {
+      ToExpiry(now + (kLongestMortalIntervals * settings.interval))) {
     std::vector<Duration> lives;
     for (const RunRef& run : slice.runs)
       lives.emplace_back(run->record().gone_by.value_or(now) - now);
@@ -179,8 +187,9 @@ Task<Result<>> Jobs::MergeInPool(SliceRef slice, Runs inputs, Ask ask) {
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
   for (const RunRef& run : done.outputs) {
     run->oldest_write = OldestWrite(inputs);
-    run->clean_from =
-        may_have_gaps || NamesDeletedKeys(*run) ? CleanFrom(inputs) : inputs.front()->clean_from;
+    run->clean_from = CleanFrom(inputs);
+    if (!may_have_gaps && !NamesDeletedKeys(*run) && !context_.MayHoldForeignKeys(run->clean_from))
+      run->clean_from = inputs.front()->clean_from;
   }
   NEAP_CO_TRY(co_await editor_.Install(Merged{std::move(slice), inputs, done.outputs}));
   if (done.tab) done.tab->Keep();
@@ -213,11 +222,12 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const FamilyIndex family = slices.front()->family;
   // The outputs have their inputs' floor until their edit is logged. A later primary may have
   // committed deletes from before this moment, and this one not know that it was deposed.
-  pool::Job job{.plan = {table::Plan::Kind::kRewrite,
-                         ToExpiry(context_.journal.KeyTime(reservation->moment.time)),
-                         context_.settings.compression,
-                         CutBytesFor(context_, cause, inputs, tree_.size_bytes())},
-                .floor = Instant::max()};
+  pool::Job job{
+      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.HorizonAt(reservation->moment.time)),
+               context_.settings.compression,
+               CutBytesFor(context_, cause, inputs, tree_.size_bytes())},
+      .floor = Instant::max()};
+  const SlotSet kept = KeptSlots(context_);
   slices.clear();
   std::vector<schedule::SliceState> states;
   Instant due = Instant::max();
@@ -227,6 +237,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
     states.push_back(held.state);
     job.floor = std::min(job.floor, held.state.purged_through);
     job.slices.push_back(Inputs(held.runs));
+    if (MustDropForeignKeys(context_, family, held.state)) job.plan.slots = kept;
     const schedule::Steering steering = SteeringOf(context_, family);
     due = std::min(due, steering.Due(held.state));
     held_up = std::max(held_up, steering.HeldUp(held.state, context_.journal.Now()));
@@ -262,6 +273,7 @@ Task<Result<>> Jobs::Rewrite(std::vector<SliceRef> slices, schedule::Cause cause
   const schedule::SliceState state =
       SteeringOf(context_, family).Rewritten(states, reservation->moment.time, cause, advice);
   Rewritten result{slices, inputs, done.outputs, state, reservation->moment.index, stacks};
+  result.kept_slots = kept.Count();
   NEAP_CO_TRY(co_await CutLatecomers(context_, editor_, *reservation, result));
   NEAP_CO_TRY(co_await editor_.Install(std::move(result)));
   if (done.tab) done.tab->Keep();
@@ -318,10 +330,11 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
               co_await WithRangesOf(context_, above, inputs, state.purged_through));
   pool::Job job{
       .claim = ClaimFor(schedule::Share::kRewrite, SteeringOf(context_, slice->family).Due(state)),
-      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.journal.KeyTime(moment)),
+      .plan = {table::Plan::Kind::kRewrite, ToExpiry(context_.HorizonAt(moment)),
                context_.settings.compression, kUnsplitBytes},
       .floor = state.purged_through};
   job.slices = {Inputs(offered)};
+  if (MustDropForeignKeys(context_, slice->family, state)) job.plan.slots = KeptSlots(context_);
   job.reason = {pool::Purpose::kPeriodic, through - state.purged_through};
   job.behind = context_.shared.runtime.Now();
   NEAP_CO_LET(const Done done, co_await RunInPool(std::move(job), inputs, slice));
@@ -337,9 +350,21 @@ Task<Result<>> Jobs::PurgeOlderRuns(Reservation& reservation, std::size_t newer)
   co_return {};
 }
 
+// During a cession it would have to keep keys that the child may have deleted, and so purge
+// nothing.
 Task<Result<std::unique_ptr<Reservation>>> Jobs::Reserve(const std::vector<SliceRef>& slices,
                                                          schedule::Cause cause,
                                                          Duration& searched) {
+  while (context_.Ceding()) co_await tree_.edited().Wait();
+  NEAP_CO_LET(std::unique_ptr<Reservation> reservation,
+              co_await ReserveNow(slices, cause, searched));
+  while (context_.Ceding()) co_await tree_.edited().Wait();
+  co_return reservation;
+}
+
+Task<Result<std::unique_ptr<Reservation>>> Jobs::ReserveNow(const std::vector<SliceRef>& slices,
+                                                            schedule::Cause cause,
+                                                            Duration& searched) {
   // The others are retried so often that a new run for each attempt would pile up.
   const Instant recent =
       cause == schedule::Cause::kPeriodic
@@ -447,6 +472,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs, Duration
     co_return Fail(ErrorKind::kUnavailable, "the pool is full");
   }
 
+  if (context_.shared.on_job) context_.shared.on_job(context_.db, input_bytes);
   if (cap == context_.shared.worker_bytes_per_s) {
     Measure(input_bytes, {outcome->timing.worked, outcome->timing.held + searched});
   }

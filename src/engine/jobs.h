@@ -57,6 +57,8 @@ class Jobs {
   // `searched` is how long it looked for orphans in them. That counts as a part of their job.
   Task<Result<std::unique_ptr<Reservation>>> Reserve(const std::vector<SliceRef>& slices,
                                                      schedule::Cause cause, Duration& searched);
+  Task<Result<std::unique_ptr<Reservation>>> ReserveNow(const std::vector<SliceRef>& slices,
+                                                        schedule::Cause cause, Duration& searched);
   [[nodiscard]] schedule::Advice Heed(const schedule::Advice& given,
                                       const schedule::Adviser::Job& job) const;
   [[nodiscard]] schedule::Claim ClaimFor(schedule::Share share, Instant due) const;

@@ -34,6 +34,9 @@ class Journal {
   // The latest time of day that a client may have been told. The lag can shrink, but this can't.
   [[nodiscard]] virtual Instant told_time() const { return {}; }
   virtual void NoteToldTime(Instant /*time*/) {}
+  // Its writes come from another server, later than they were made there. So a key that has expired
+  // here may yet be renewed: tenants no longer see it, but it stays until that server deletes it.
+  [[nodiscard]] virtual bool KeepsExpired() const { return false; }
   // The last entry's time and place. Nothing may be seen to expire later than logged_key_time().
   [[nodiscard]] virtual Instant logged_time() const = 0;
   [[nodiscard]] virtual Mark last() const = 0;
@@ -44,6 +47,8 @@ class Journal {
   [[nodiscard]] virtual bool OutOfSlack() const { return false; }
   // The size to which all of those let a database grow regardless, since others have filled them.
   [[nodiscard]] virtual std::uint64_t CeilingBytes() const { return 0; }
+  // Of a partition: the limit of the whole database, of which Settings::max_bytes is its share.
+  [[nodiscard]] virtual std::optional<std::uint64_t> WholeMaxBytes() const { return std::nullopt; }
 
   // Logs encoded writes at Now(), and returns their last entry. With none, it only logs the time.
   // The log keeps the bytes until a flush covers them, so share them rather than copy.

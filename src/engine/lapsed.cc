@@ -55,7 +55,7 @@ Instant PurgedByExpiry(const Context& context, const Tree& tree, const LiveSlice
   for (const RunRef& run : slice.runs) {
     // When a run comes to be the oldest, the slice is as clean as it and those above it are.
     clean = run == slice.runs.back() ? purged : std::max(std::min(clean, run->clean_from), purged);
-    const Expiry latest = ToExpiry(context.journal.KeyTime(clean + longest));
+    const Expiry latest = ToExpiry(context.HorizonAt(clean + longest));
     if (run->record().gone_by.value_or(Expiry::max()) > latest) reached = clean;
   }
   return reached;

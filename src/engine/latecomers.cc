@@ -13,7 +13,7 @@ constexpr std::uint64_t kShareOfSlice = 8;
 // Each adds a run to every new slice.
 constexpr int kMostRounds = 4;
 
-// Backups let go of a file that no edit has named after a quarter of an interval, or 30 s.
+// Followers let go of a file that no edit has named after a quarter of an interval, or 30 s.
 constexpr int kRemindersPerInterval = 12;
 constexpr Duration kLongestReminder = 10s;
 

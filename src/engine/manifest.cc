@@ -6,6 +6,8 @@
 #include <set>
 #include <span>
 
+#include "base/check.h"
+
 namespace neap::engine {
 namespace {
 
@@ -86,11 +88,28 @@ void Apply(Manifest& manifest, const Splice& splice, std::vector<FileId>& left) 
   }
 }
 
+bool SlotsAreSound(const std::optional<SlotSet>& slots, const std::optional<Cession>& cession) {
+  if (!slots) return !cession;
+  return slots->Sound() && (!cession || (cession->slots.Sound() && slots->Count() > 0));
+}
+
+// For a partition that had `before` slots, and now has `after`. It supposes that they are alike.
+void EstimateForeignBytes(Manifest& manifest, std::size_t before, std::size_t after) {
+  for (Family& family : manifest.families) {
+    for (Slice& slice : family.slices) {
+      const std::uint64_t all = SizeBytes(slice);
+      const std::uint64_t own = (all - std::min(all, slice.foreign_bytes)) * after / before;
+      slice.foreign_bytes = all - std::min(all, own);
+    }
+  }
+}
+
 }  // namespace
 
 Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex last) {
   if (manifest.families.size() > families || manifest.flushed_index > last ||
       !std::ranges::all_of(manifest.families, Sound) ||
+      !SlotsAreSound(manifest.slots, manifest.cession) ||
       !InRange(manifest.clock, manifest.schedule.setback)) {
     return Fail(ErrorKind::kInvalid, "it has a manifest that no engine could make");
   }
@@ -100,7 +119,7 @@ Result<> CheckManifest(const Manifest& manifest, std::size_t families, LogIndex 
 Result<> CheckEdit(const Edit& edit, std::size_t families, LogIndex last) {
   const auto known = [families](const auto& change) { return change.family < families; };
   if (edit.flushed_index > last || !std::ranges::all_of(edit.splices, known) ||
-      !std::ranges::all_of(edit.tops, known) ||
+      !std::ranges::all_of(edit.tops, known) || !SlotsAreSound(edit.slots, edit.cession) ||
       (edit.clock &&
        (edit != Edit{.clock = edit.clock} || !InRange(edit.clock->record, edit.clock->setback)))) {
     return Fail(ErrorKind::kInvalid, "it has an edit that no engine could make");
@@ -126,6 +145,16 @@ std::vector<FileId> Apply(Manifest& manifest, const Edit& edit) {
     std::ranges::copy_if(change.before, std::back_inserter(left),
                          [kept = Ids(change.after)](FileId id) { return !Has(kept, id); });
     manifest.families[change.family].top = change.after;
+  }
+  if (edit.slots) manifest.slots = edit.slots;
+  if (edit.slots && edit.cession) {
+    manifest.cession = edit.cession;
+    const std::size_t kept = edit.slots->Count();
+    EstimateForeignBytes(manifest, kept + edit.cession->slots.Count(), kept);
+  }
+  if (edit.shared_through) {
+    manifest.cession.reset();
+    manifest.shared_through = edit.shared_through;
   }
   if (edit.schedule) {
     manifest.schedule = *edit.schedule;
@@ -220,6 +249,33 @@ std::uint64_t SizeBytes(const Slice& slice) {
   std::uint64_t bytes = 0;
   for (const Run& run : slice.runs) bytes += run.file.size_bytes;
   return bytes;
+}
+
+std::uint64_t ForeignBytes(const Manifest& manifest) {
+  std::uint64_t bytes = 0;
+  for (const Family& family : manifest.families) {
+    for (const Slice& slice : family.slices) bytes += slice.foreign_bytes;
+  }
+  return bytes;
+}
+
+Manifest ManifestOfChild(Manifest parent, Instant time) {
+  NEAP_CHECK(parent.slots && parent.cession);
+  const std::size_t before = parent.slots->Count();
+  const SlotSet slots = parent.cession->slots;
+  Manifest child = std::move(parent);
+  EstimateForeignBytes(child, before, slots.Count());
+  child.slots = slots;
+  child.cession.reset();
+  child.shared_through = time;
+
+  // Its slices keep their deadlines, and steer to its own phases from now on. With the parent's
+  // basis it would count as having been away, and a slice that is due would be put off.
+  schedule::DatabaseState& state = child.schedule;
+  state.catch_ups = schedule::CatchUps(state.current().begin(), state.current().end());
+  state.resumed = time;
+  state.basis.reset();
+  return child;
 }
 
 }  // namespace neap::engine

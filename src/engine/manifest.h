@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/slots.h"
 #include "base/time.h"
 #include "clock/record.h"
 #include "schedule/steering.h"
@@ -36,6 +37,7 @@ struct Run {
 struct Slice {
   static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr std::size_t kFieldsInV2 = 4;
+  static constexpr std::size_t kFieldsInV5 = 5;
 
   schedule::SliceState state;
   std::vector<Run> runs;  // Newest first. The oldest has at least one entry.
@@ -46,6 +48,8 @@ struct Slice {
   LogIndex top_index = 0;
   // From format 3: it is known to hold no key that belongs to the next slice. See engine/tree.h.
   bool apart = false;
+  // From format 6: an estimate of what it holds of other partitions' keys, until it is rewritten.
+  std::uint64_t foreign_bytes = 0;
 
   bool operator==(const Slice&) const = default;
 };
@@ -68,16 +72,32 @@ struct Family {
   bool operator==(const Family&) const = default;
 };
 
+// Slots that a partition has given to a new one. See docs/splitting.md.
+struct Cession {
+  DbId child{};
+  SlotSet slots;
+
+  bool operator==(const Cession&) const = default;
+};
+
 // The default is an empty database. Without the log entries after `flushed_index`, a manifest is
 // one moment of its database only right after a flush; see Engine::TakeSnapshot.
 struct Manifest {
   static constexpr std::size_t kFieldsInV3 = 4;
+  static constexpr std::size_t kFieldsInV5 = 5;
 
   std::vector<Family> families;  // Those that never had a file may be missing from the end.
   LogIndex flushed_index = 0;
   schedule::DatabaseState schedule;
   std::uint64_t edits = 0;  // How many have changed it, other than by a ClockChange.
   clock::Record clock;      // From format 4.
+  // From format 6: a partition's slots. Until an edit sets them, they are Settings::first_slots.
+  std::optional<SlotSet> slots;
+  // From format 6. It no longer owns these slots, but keeps their keys until the child is safe.
+  std::optional<Cession> cession;
+  // From format 6, once it has been part of a split: files that are clean only through this time,
+  // or an earlier one, may hold keys of other partitions.
+  std::optional<Instant> shared_through;
 
   bool operator==(const Manifest&) const = default;
 };
@@ -112,13 +132,17 @@ struct ClockChange {
 struct Edit {
   static constexpr std::size_t kFieldsInV1 = 3;
   static constexpr std::size_t kFieldsInV3 = 4;
+  static constexpr std::size_t kFieldsInV5 = 5;
 
   // In order of family and position, which are those before the edit. No two overlap.
   std::vector<Splice> splices;
   std::optional<LogIndex> flushed_index;
   std::optional<schedule::DatabaseState> schedule;
-  std::vector<TopChange> tops;       // In order of family.
-  std::optional<ClockChange> clock;  // From format 4. An edit that has this has nothing else.
+  std::vector<TopChange> tops;            // In order of family.
+  std::optional<ClockChange> clock;       // From format 4. An edit that has this has nothing else.
+  std::optional<SlotSet> slots;           // From format 6. They replace the manifest's.
+  std::optional<Cession> cession;         // From format 6. `slots` has those that remain.
+  std::optional<Instant> shared_through;  // From format 6. It ends the cession.
 
   bool operator==(const Edit&) const = default;
 };
@@ -148,5 +172,9 @@ struct AgedFile {
 [[nodiscard]] std::vector<FileId> Ids(const std::vector<TopRun>& top);
 [[nodiscard]] std::uint64_t SizeBytes(const Slice& slice);
 [[nodiscard]] std::uint64_t SizeBytes(const Family& family);
+[[nodiscard]] std::uint64_t ForeignBytes(const Manifest& manifest);
+
+// The first manifest of the child that `parent` has ceded slots to. `time` is the snapshot's.
+[[nodiscard]] Manifest ManifestOfChild(Manifest parent, Instant time);
 
 }  // namespace neap::engine

@@ -31,4 +31,8 @@ std::optional<CollectionId> IdOfMember(std::string_view key) {
   return CollectionId{boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(&key[1]))};
 }
 
+std::size_t PagesPrefixBytes(std::string_view key) {
+  return IdOfMember(key) && key.substr(kPrefixBytes).starts_with(kPageMark) ? kPrefixBytes + 1 : 0;
+}
+
 }  // namespace neap::engine

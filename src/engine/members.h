@@ -20,6 +20,9 @@ namespace neap::engine {
 
 enum class CollectionId : std::uint64_t {};
 
+// It follows the prefix in the key of a page.
+inline constexpr char kPageMark = 'p';
+
 // The keys of all collections' members. The rest of the hidden family is like any other.
 [[nodiscard]] table::KeyRange AllMembers();
 
@@ -28,6 +31,9 @@ enum class CollectionId : std::uint64_t {};
 [[nodiscard]] table::KeyRange MembersOf(CollectionId id);
 // Absent if that key of the hidden family is no collection's.
 [[nodiscard]] std::optional<CollectionId> IdOfMember(std::string_view key);
+
+// How much of this key all the pages of its collection share. Zero if it is no page's.
+[[nodiscard]] std::size_t PagesPrefixBytes(std::string_view key);
 
 // The value of an id's first entry.
 struct Owner {

@@ -20,7 +20,7 @@ constexpr std::size_t kKeysOrderedAtOnce = 512;
 
 }  // namespace
 
-void Memtable::Add(LogIndex index, Instant time, Bytes writes) {
+void Memtable::Add(LogIndex index, Instant time, Bytes writes, const Memtable* below) {
   for (std::string_view rest = writes.view(); !rest.empty();) {
     const char* const start = rest.data();
     const Write write = TakeWrite(rest);
@@ -34,12 +34,26 @@ void Memtable::Add(LogIndex index, Instant time, Bytes writes) {
       memory_bytes_ += kCopiesOfRange * (sizeof(table::KeyRange) + (rest.data() - start));
     } else {
       const std::size_t before = family->keys();
-      family->Add(hasher_(write.entry.key), {start, rest.data()}, index);
+      const HashedKey key = hasher_(write.entry.key);
+      memory_bytes_ -= family->buffer_bytes();
+      if (write.patches) {
+        std::optional<FamilyKeys::Hit> base = family->Find(key);
+        if (!base && below != nullptr) base = below->Find(write.family, key);
+        if (!base || !family->Patch(key, write, *base, index)) ++misfits_;
+      } else {
+        family->Add(key, {start, rest.data()}, index);
+      }
+      memory_bytes_ += family->buffer_bytes();
       memory_bytes_ += (family->keys() - before) * kKeyOverheadBytes;
     }
   }
   memory_bytes_ += writes.size() + kEntryOverheadBytes;
   entries_.push_back({index, time, std::move(writes)});
+}
+
+Bytes Memtable::Patched(FamilyIndex family, std::string_view key) const {
+  const std::optional<FamilyKeys::Hit> hit = Find(family, hasher_(key));
+  return hit && hit->buffer != nullptr ? Bytes(*hit->buffer, hit->write) : Bytes();
 }
 
 Task<> Memtable::AddAll(const Memtable& later, std::function<Task<>()> pause) {

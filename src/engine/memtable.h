@@ -36,8 +36,9 @@ class Memtable {
  public:
   explicit Memtable(KeyHasher hasher) : hasher_(hasher) {}
 
-  // Entries come in the order of the log.
-  void Add(LogIndex index, Instant time, Bytes writes);
+  // Entries come in the order of the log. A patch's base is an earlier write here, or else in
+  // `below`, which only a transaction's own writes have.
+  void Add(LogIndex index, Instant time, Bytes writes, const Memtable* below = nullptr);
   // Adds the entries of `later`, which may gain more meanwhile. It has them all as it returns.
   // It calls `pause` after every few thousand writes.
   Task<> AddAll(const Memtable& later, std::function<Task<>()> pause);
@@ -46,6 +47,19 @@ class Memtable {
   [[nodiscard]] FamilyKeys* keys(FamilyIndex family) const {
     return family < families_.size() ? families_[family].get() : nullptr;
   }
+  [[nodiscard]] std::optional<FamilyKeys::Hit> Find(FamilyIndex family,
+                                                    const HashedKey& key) const {
+    return keys(family) != nullptr ? keys(family)->Find(key) : std::nullopt;
+  }
+  // A part of what was found there. It stays as it is for as long as it is held.
+  [[nodiscard]] static Bytes Share(const std::shared_ptr<Memtable>& memtable,
+                                   const FamilyKeys::Hit& hit, std::string_view part) {
+    return hit.buffer != nullptr ? Bytes(*hit.buffer, part) : Bytes(memtable, part);
+  }
+  // What patches have made of the key, as an encoded put. Empty if its last write was no patch.
+  [[nodiscard]] Bytes Patched(FamilyIndex family, std::string_view key) const;
+  // Patches that were left out, since they did not fit. No primary logs one.
+  [[nodiscard]] std::size_t misfits() const { return misfits_; }
   // Orders the family's keys, a few at a time, so that FamilyKeys::Cut has little left to do.
   // It calls `pause` after each tenth of a millisecond or so.
   Task<> Order(FamilyIndex family, std::function<Task<>()> pause) const;
@@ -73,6 +87,7 @@ class Memtable {
   std::vector<Entry> entries_;
   std::vector<std::unique_ptr<FamilyKeys>> families_;
   std::size_t memory_bytes_ = 0;
+  std::size_t misfits_ = 0;
   bool clears_family_ = false;
 };
 

@@ -11,8 +11,11 @@ namespace {
 // byte is merged about once for each such step between a flush's size and a slice's.
 constexpr double kGrowth = 6;
 
-// Runs that will expire pile up to this before any are merged.
-constexpr std::size_t kMostMortalRuns = 10;
+// Runs that will expire pile up to this before any are merged. Each one more spares the pool about
+// a twentieth of its merges, and costs a scan of a series one more read. See journal/retention.md.
+constexpr std::size_t kMostMortalRuns = 16;
+// Runs expire together if they do so within one of this many parts of their life.
+constexpr int kGroupsInLife = 4;
 
 // A file takes a whole block of the disk anyway, so this much is folded for nothing.
 constexpr std::uint64_t kDiskBlockBytes = 4 * kKiB;
@@ -26,10 +29,14 @@ std::size_t CountWithin(std::span<const std::uint64_t> sizes, std::uint64_t limi
   return count;
 }
 
-// If `forced`, it takes the best that there is.
-std::size_t RunsToJoin(std::span<const std::uint64_t> sizes, bool forced = false) {
-  std::size_t worthwhile = 0;
-  std::size_t best = 0;
+// How many of the newest runs to join.
+struct Choice {
+  std::size_t worthwhile = 0;  // The most that grow by kGrowth.
+  std::size_t best = 0;        // Those that grow most.
+};
+
+Choice Choose(std::span<const std::uint64_t> sizes) {
+  Choice choice;
   double best_growth = 1;
   std::uint64_t total = 0;
   std::uint64_t largest = 0;
@@ -37,13 +44,18 @@ std::size_t RunsToJoin(std::span<const std::uint64_t> sizes, bool forced = false
     total += sizes[count - 1];
     largest = std::max(largest, sizes[count - 1]);
     const double growth = static_cast<double>(total) / static_cast<double>(largest);
-    if (growth >= kGrowth) worthwhile = count;
+    if (growth >= kGrowth) choice.worthwhile = count;
     if (growth > best_growth) {
-      best = count;
+      choice.best = count;
       best_growth = growth;
     }
   }
-  return worthwhile == 0 && (forced || sizes.size() > kMostRuns) ? best : worthwhile;
+  return choice;
+}
+
+std::size_t RunsToJoin(std::span<const std::uint64_t> sizes) {
+  const Choice choice = Choose(sizes);
+  return choice.worthwhile == 0 && sizes.size() > kMostRuns ? choice.best : choice.worthwhile;
 }
 
 }  // namespace
@@ -69,10 +81,13 @@ std::size_t RunsToMerge(std::span<const std::uint64_t> sizes, std::uint64_t slic
 std::size_t MortalRunsToMerge(std::span<const std::uint64_t> sizes, std::span<const Duration> lives,
                               std::uint64_t slice_bytes) {
   if (lives.size() <= kMostMortalRuns) return 0;
-  if (lives.size() > kMostRuns + kMostRuns / 2) return RunsToMerge(sizes, slice_bytes);
-  std::size_t young = 0;
-  while (young < sizes.size() && lives[young] >= lives.front() / 2) ++young;
-  const std::size_t chosen = RunsToJoin(sizes.first(young), lives.size() > kMostRuns);
+  // A job is under way, or groups have failed to keep the runs few.
+  if (sizes.size() < lives.size() || lives.size() > kMostRuns + (kMostRuns / 2))
+    return RunsToMerge(sizes, slice_bytes);
+  const Duration least_life = lives.front() - (lives.front() / kGroupsInLife);
+  std::size_t group = 0;
+  while (group < sizes.size() && lives[group] >= least_life) ++group;
+  const std::size_t chosen = Choose(sizes.first(group)).best;
   return chosen > CountWithin(sizes, FoldLimit(slice_bytes)) ? chosen : 0;
 }
 

@@ -28,6 +28,8 @@ std::optional<CollectionId> IdNamedBy(std::string_view stored) {
 }  // namespace
 
 Task<Result<Orphans::Reaped>> Orphans::Reap(std::vector<SliceRef> slices) {
+  while (context_.Ceding()) co_await tree_.edited().Wait();
+  const std::size_t slot_count = context_.SlotCount();
   // By the time that an unflushed member is flushed, its key may have passed to one of the slices.
   NEAP_CO_LET(const Instant began, co_await ReapUnflushed());
   const Uptime entered = context_.shared.runtime.Now();
@@ -43,14 +45,20 @@ Task<Result<Orphans::Reaped>> Orphans::Reap(std::vector<SliceRef> slices) {
   }
   const Duration in_slices = context_.shared.runtime.Now() - entered;
   if (!ownerless_.empty()) NEAP_CO_TRY(co_await Reunite());
+  // It has spared the collections that were ceded meanwhile, even those that had ended.
+  if (context_.SlotCount() != slot_count) co_return co_await Reap(std::move(slices));
   co_return Reaped{began, in_slices};
 }
 
 Task<Result<Instant>> Orphans::ReapUnflushed() {
   const std::uint64_t too_early = searches_begun_;
   const Semaphore::Permit permit = co_await in_memtables_.Acquire();
-  if (last_whole_search_ > too_early) co_return last_whole_search_began_;
+  // A search that a cession came into has spared the ceded collections.
+  const std::size_t slot_count = context_.SlotCount();
+  if (last_whole_search_ > too_early && last_whole_search_slots_ == slot_count)
+    co_return last_whole_search_began_;
   const Instant began = context_.LogHorizon();
+  const bool ceding = context_.Ceding();
   ++searches_begun_;
   if (memtables_.behind()) co_await memtables_.CaughtUp();
   for (const auto& memtable : {memtables_.active(), memtables_.frozen()}) {
@@ -60,7 +68,9 @@ Task<Result<Instant>> Orphans::ReapUnflushed() {
     };
     NEAP_CO_TRY(co_await JudgeAll(IdWalk(AllMembers(), scan)));
   }
+  if (ceding) co_return began;
   last_whole_search_ = searches_begun_;
+  last_whole_search_slots_ = slot_count;
   co_return last_whole_search_began_ = began;
 }
 
@@ -152,6 +162,8 @@ Task<Result<>> Orphans::Reunite() {
   NEAP_CO_LET(const auto heads, co_await FindHeads(ids));
   for (const CollectionId id : ids) {
     NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
+      // The search could not see the heads that have been ceded.
+      if (context_.manifest.cession) co_return Fail(ErrorKind::kUnavailable, "it is being split");
       const FamilyIndex hidden = transaction.hidden_family();
       NEAP_CO_LET(std::optional<Expiry> end, co_await EndOf(transaction, id));
       if (const auto head = heads.find(id); !end && head != heads.end()) {
@@ -192,7 +204,8 @@ Task<Result<std::map<CollectionId, Orphans::Name>>> Orphans::FindHeads(const Ids
       for (const auto& memtable : {frozen, active}) {
         if (memtable) co_await memtable->Order(family, rest);
       }
-      View view(family, range, runs, {}, {active, frozen}, {.visits = kVisitsAtOnce});
+      View view(family, range, runs, {}, {}, {active, frozen}, {.visits = kVisitsAtOnce},
+                context_.VisibleSlots(family));
       NEAP_CO_LET(auto next, co_await view.Walk(Contents::kKeysAndValues, meter, visit));
       meter.Spend(kOperationCost + ((kVisitsAtOnce - view.visits_left()) * kVisitCost));
       if (!next) break;
@@ -212,25 +225,29 @@ Task<Result<std::map<CollectionId, Orphans::Name>>> Orphans::FindHeads(const Ids
   co_return heads;
 }
 
-Task<Result<Expiry>> Orphans::EndOf(std::string_view key) {
+Task<Result<Expiry>> Orphans::EndOf(std::string_view key, Expiry foreign_end) {
   const std::optional<CollectionId> id = IdOfMember(key);
   std::optional<Expiry> end;
   if (!id) co_return Expiry::max();
   NEAP_CO_TRY(co_await transact_([&](Transaction& transaction) -> Task<Result<>> {
-    NEAP_CO_LET(end, co_await EndOf(transaction, *id));
+    NEAP_CO_LET(end, co_await EndOf(transaction, *id, foreign_end));
     co_return {};
   }));
   co_return end.value_or(Expiry::max());
 }
 
-Task<Result<std::optional<Expiry>>> Orphans::EndOf(Transaction& transaction,
-                                                   CollectionId id) const {
+Task<Result<std::optional<Expiry>>> Orphans::EndOf(Transaction& transaction, CollectionId id,
+                                                   Expiry foreign_end) const {
   const std::string prefix = PrefixOf(id);
   NEAP_CO_LET(const auto first, co_await transaction.Get(transaction.hidden_family(), prefix));
   if (!first) co_return std::nullopt;
   NEAP_CO_LET(const Owner owner, Decode<Owner>(first->bytes));
   if (owner.family == transaction.hidden_family() || owner.family >= transaction.all_families()) {
     co_return Fail(ErrorKind::kDamaged, "a collection's members name no family of the database");
+  }
+  if (context_.Hides(owner.family, owner.key)) {
+    const std::optional<Cession>& cession = context_.manifest.cession;
+    co_return cession && cession->slots.Contains(SlotOf(owner.key)) ? Expiry::max() : foreign_end;
   }
   NEAP_CO_LET(const auto value, co_await transaction.Get(owner.family, owner.key));
   if (!value || !value->typed) co_return Expiry::min();

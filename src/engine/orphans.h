@@ -39,8 +39,9 @@ class Orphans {
   // come to.
   Task<Result<Reaped>> Reap(std::vector<SliceRef> slices);
   // When the collection that has this key of the hidden family ends, if nothing more is written.
-  // Expiry::min() if it has ended, and Expiry::max() if that is not known.
-  Task<Result<Expiry>> EndOf(std::string_view key);
+  // Expiry::min() if it has ended, and Expiry::max() if that is not known. One that is safe in
+  // another partition ends at `foreign_end`.
+  Task<Result<Expiry>> EndOf(std::string_view key, Expiry foreign_end);
 
  private:
   using Ids = std::set<CollectionId>;
@@ -53,7 +54,8 @@ class Orphans {
   Task<Result<>> Judge(Ids ids, Ids& ended);
   Task<Result<>> Delete(Ids ended);
   // Absent if the id has no first entry.
-  Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id) const;
+  Task<Result<std::optional<Expiry>>> EndOf(Transaction& transaction, CollectionId id,
+                                            Expiry foreign_end = Expiry::min()) const;
   [[nodiscard]] IdWalk Walk(const KeyRange& range);
   // These two are an IdWalk::Scan.
   Task<Result<Page>> ScanMembers(KeyRange range, std::size_t limit);
@@ -71,6 +73,7 @@ class Orphans {
   // So does one search of the memtables.
   Semaphore in_memtables_{1};
   std::uint64_t searches_begun_ = 0;
+  std::size_t last_whole_search_slots_ = 0;
   std::uint64_t last_whole_search_ = 0;
   Instant last_whole_search_began_{};
 };

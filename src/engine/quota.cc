@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "engine/members.h"
+#include "engine/patch.h"
 #include "engine/writes.h"
 
 namespace neap::engine {
@@ -47,26 +48,29 @@ struct Weight {
 // Taking a member out of a collection stores its head and a few pages again, so puts can't all be
 // refused. But each removal must leave less, or a tenant could fill the disk with them.
 Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows) {
-  std::map<std::pair<FamilyIndex, std::string_view>, table::Entry> last;
+  // The size of each key's last value, unless it is deleted.
+  std::map<std::pair<FamilyIndex, std::string_view>, std::optional<std::size_t>> last;
   std::uint64_t restated_bytes = 0;   // Of whole values, which may be of any size.
   std::uint64_t long_page_bytes = 0;  // They count as such, unless a member goes.
   bool puts = false;
   const FamilyIndex hidden = attempt.hidden_family();
   Meter& meter = attempt.meter();
   while (!writes.empty()) {
-    const auto [family, entry, deletes_range, end] = TakeWrite(writes);
+    const auto [family, entry, deletes_range, end, patches] = TakeWrite(writes);
     meter.Spend(kOperationCost);
     if (meter.MustRest()) co_await meter.Rest();
     if (deletes_range || IsCachedScript(attempt, family, entry)) continue;
     if (!meter.Take(kWeighingBytes)) co_return Meter::Starved();
-    last[{family, entry.key}] = entry;
+    const std::size_t value_bytes =
+        patches ? Measure(entry.value).value_or(PatchSizes{}).result_bytes : entry.value.size();
+    last[{family, entry.key}] = entry.tombstone ? std::nullopt : std::optional(value_bytes);
     if (entry.tombstone) continue;
     puts = true;
     const bool structure = entry.typed || (family == hidden && IdOfMember(entry.key));
-    if (!structure || (grows && entry.value.size() > kMostPageBytes)) {
-      restated_bytes += entry.key.size() + entry.value.size();
-    } else if (grows && entry.value.size() > kUsualPageBytes) {
-      long_page_bytes += entry.value.size();
+    if (!structure || (grows && value_bytes > kMostPageBytes)) {
+      restated_bytes += entry.key.size() + value_bytes;
+    } else if (grows && value_bytes > kUsualPageBytes) {
+      long_page_bytes += value_bytes;
     }
   }
   if (!puts && !MayPopItsOwn(*attempt.queue_work())) co_return Weight{.removal = true};
@@ -75,12 +79,13 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   std::uint64_t after_bytes = 0;
   std::int64_t fewer_members = 0;
   bool new_key = false;
-  for (const auto& [name, entry] : last) {
-    NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(name.first, entry.key));
-    if (old) before_bytes += entry.key.size() + old->bytes.size();
-    if (!entry.tombstone) after_bytes += entry.key.size() + entry.value.size();
-    if (name.first == hidden) fewer_members += (old ? 1 : 0) - (entry.tombstone ? 0 : 1);
-    new_key = new_key || (name.first != hidden && !old && !entry.tombstone);
+  for (const auto& [name, value_bytes] : last) {
+    const auto [family, key] = name;
+    NEAP_CO_LET(const std::optional<Value> old, co_await attempt.Get(family, key));
+    if (old) before_bytes += key.size() + old->bytes.size();
+    if (value_bytes) after_bytes += key.size() + *value_bytes;
+    if (family == hidden) fewer_members += (old ? 1 : 0) - (value_bytes ? 1 : 0);
+    new_key = new_key || (family != hidden && !old && value_bytes.has_value());
   }
   // A longer member may have come to be first in a page, and so be named in the pages above.
   const bool less = after_bytes < before_bytes || (!grows && !new_key && fewer_members > 0);
@@ -90,6 +95,20 @@ Task<Result<Weight>> Weigh(Attempt& attempt, std::string_view writes, bool grows
   co_return Weight{.removal = removal,
                    .more_bytes = removal ? 0 : after_bytes - kept_bytes,
                    .fewer_bytes = before_bytes - kept_bytes};
+}
+
+Task<Result<>> PatchAgain(Attempt& attempt, FamilyIndex family, table::Entry entry) {
+  NEAP_CO_LET(const std::optional<Value> base, co_await attempt.Get(family, entry.key));
+  const auto value = base ? Patched(base->bytes.view(), entry.value) : std::nullopt;
+  if (!value) {
+    // Another write has changed the base, and so the transaction will be run again.
+    if (attempt.Outdated()) co_return {};
+    co_return Fail(ErrorKind::kUnavailable, "a value changed while its write was being weighed");
+  }
+  if (attempt.PatchBack(family, entry, base->bytes.view())) co_return {};
+  entry.value = *value;
+  attempt.PutBack(family, entry);
+  co_return {};
 }
 
 }  // namespace
@@ -125,7 +144,7 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
     // Even if all that it held were jobs, and none were reclaimed. More takes jobs that go round.
     const bool all_filed =
         least_held_bytes_ &&
-        tree_.size_bytes() > ((1 + kFiledPerPoppedByte) * *least_held_bytes_) + AllowanceBytes();
+        tree_.own_bytes() > ((1 + kFiledPerPoppedByte) * *least_held_bytes_) + AllowanceBytes();
     const bool filed =
         !work.pipelined && work.files_job() && !all_filed && weight.more_bytes <= fileable_bytes_;
     work.filed_bytes = filed ? weight.more_bytes : 0;
@@ -140,14 +159,18 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
     }
   }
   for (std::string_view rest = writes.view(); !rest.empty();) {
-    const auto [family, entry, deletes_range, end] = TakeWrite(rest);
+    const auto [family, entry, deletes_range, end, patches] = TakeWrite(rest);
     if (attempt.meter().MustRest()) co_await attempt.meter().Rest();
     if (deletes_range) {
       KeyRange range{std::string(entry.key), std::optional<std::string>(end)};
       NEAP_CO_LET(const Page page, co_await attempt.Scan(family, range, 1, Contents::kKeys));
-      if (!page.items.empty() || page.next) attempt.DeleteRange(family, std::move(range));
+      // A child may yet begin from these files, and must not get heads without their members.
+      if (!page.items.empty() || page.next || context_.manifest.cession)
+        attempt.DeleteRange(family, std::move(range));
     } else if (entry.tombstone) {
       attempt.Delete(family, entry.key);
+    } else if (patches) {
+      NEAP_CO_TRY(co_await PatchAgain(attempt, family, entry));
     } else if (at_limit && IsCachedScript(attempt, family, entry)) {
       NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
       if (cached) attempt.PutBack(family, entry);
@@ -191,7 +214,7 @@ std::optional<NodeName> Quota::WithoutRoomFor(std::size_t write_bytes) const {
 
 bool Quota::AtLimit(std::size_t write_bytes) const {
   const std::uint64_t limit = context_.settings.max_bytes;
-  return (limit > 0 && tree_.size_bytes() >= limit + exempt_bytes()) || WithoutRoomFor(write_bytes);
+  return (limit > 0 && tree_.own_bytes() >= limit + exempt_bytes()) || WithoutRoomFor(write_bytes);
 }
 
 std::uint64_t Quota::AllowanceBytes() const {
@@ -230,7 +253,7 @@ Task<bool> Quota::Allow(std::size_t bytes, Part part) {
       co_return false;
     }
     if (least_held_bytes_ &&
-        tree_.size_bytes() >= *least_held_bytes_ + (allowance * part.quarters / 4)) {
+        tree_.own_bytes() >= *least_held_bytes_ + (allowance * part.quarters / 4)) {
       Rare<"engine: only deletes are taken">();
       co_return false;
     }
@@ -264,10 +287,18 @@ Failure Quota::Refusal() const {
   if (const std::optional<NodeName> full = context_.journal.ShortOfSpace()) {
     return Fail(ErrorKind::kUnavailable, "{} {}", *full, kFullWords);
   }
+  if (const std::optional<std::uint64_t> limit = context_.journal.WholeMaxBytes()) {
+    return Fail(ErrorKind::kInvalid,
+                "{} {} bytes in this key's partition, and its limit is {}, of which that "
+                "partition has {} for now; writes resume soon if the whole has room, or after a "
+                "twentieth of its data is deleted or has expired",
+                kQuotaWords, tree_.own_bytes() - exempt_bytes(), *limit,
+                context_.settings.max_bytes);
+  }
   return Fail(ErrorKind::kInvalid,
               "{} {} bytes and its limit is {}; writes resume soon after a "
               "twentieth of its data is deleted or has expired",
-              kQuotaWords, tree_.size_bytes() - exempt_bytes(), context_.settings.max_bytes);
+              kQuotaWords, tree_.own_bytes() - exempt_bytes(), context_.settings.max_bytes);
 }
 
 }  // namespace neap::engine

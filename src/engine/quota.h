@@ -48,7 +48,7 @@ class Quota {
   };
 
   [[nodiscard]] std::uint64_t held_bytes() const {
-    return tree_.size_bytes() + memtables_.memory_bytes();
+    return tree_.own_bytes() + memtables_.memory_bytes();
   }
   // Whether files and unflushed writes together are at the limit. If so, it hurries their flush.
   [[nodiscard]] bool Reached();

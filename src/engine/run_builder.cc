@@ -16,6 +16,7 @@ namespace {
 // amount takes the loop about a quarter of a millisecond.
 constexpr std::size_t kInPlaceBatchBytes = 2 * kMiB;
 constexpr std::size_t kCopiedBatchBytes = 256 * kKiB;
+constexpr std::size_t kCopiedBatchBytesInFlood = kMiB;
 // Less than this is quicker to compress than to hand over.
 constexpr std::size_t kInlineBytes = 16 * kKiB;
 
@@ -64,11 +65,14 @@ table::RangeSet Reach::Trim(const table::RangeSet& deleted) const {
 class RunBuilder::Packer {
  public:
   Packer(const Context& context, Reach older)
-      : writer_(context.settings.compression),
+      : format_(context.shared.runtime.format()),
+        writer_(context.settings.compression, table::kBlockBytes, format_),
         reach_(std::move(older)),
         now_(ToExpiry(context.Horizon())) {}
 
-  void Use(table::Style style) { writer_ = table::Writer(std::move(style)); }
+  void Use(table::Style style) {
+    writer_ = table::Writer(std::move(style), table::kBlockBytes, format_);
+  }
 
   void Add(std::span<const Excerpt::Item> items) {
     for (; !items.empty(); items = items.subspan(1)) {
@@ -97,6 +101,7 @@ class RunBuilder::Packer {
   [[nodiscard]] Expiry gone_by() const { return gone_by_; }
 
  private:
+  Format format_;
   table::Writer writer_;
   Reach reach_;
   Expiry now_;
@@ -137,7 +142,11 @@ Task<> RunBuilder::AddGradually(const table::Entry& entry) {
   co_await AppendWriteGradually(copied_, 0, entry, {&entry.value, 1}, yield);
 }
 
-bool RunBuilder::full() const { return copied_.size() >= kCopiedBatchBytes; }
+// Each batch takes a few turns of the loop, in each of which a flood adds megabytes.
+bool RunBuilder::full() const {
+  const bool flooded = context_.flood_cut_bytes < UINT64_MAX;
+  return copied_.size() >= (flooded ? kCopiedBatchBytesInFlood : kCopiedBatchBytes);
+}
 
 Task<Result<>> RunBuilder::AddAll(const Excerpt& excerpt) {
   for (const Excerpt::Item& item : excerpt.items) {
@@ -177,6 +186,7 @@ Task<Result<>> RunBuilder::Pack(std::optional<table::RangeSet> deleted) {
   if (!file_) {
     const files::ErrandRef errand = shared.store.errands().Begin(
         {.within = files::Unhurried(context_.settings.interval).flush, .db = context_.db});
+    if (context_.manifest.cession) errand->Hurry();  // The ceded slots wait for this flush.
     NEAP_CO_LET(file_, co_await shared.store.Create(context_.db, floor_, errand));
   }
   shared.counters.flush_output_bytes += packed.size();

@@ -121,9 +121,17 @@ Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe) {
 }
 
 void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
-               std::string_view start, table::Contents contents, Meter& meter) {
-  for (const RunRef& run : runs)
-    layers.push_back({run->reader().Scan(start, contents, meter), &run->summary().deleted});
+               std::string_view start, table::Contents contents, Meter& meter,
+               table::Expected expected) {
+  // Far more than one read takes in.
+  const std::uint64_t wanted = std::min<std::uint64_t>(expected.entries, 1 << 16);
+  std::uint64_t all = 1;
+  for (const RunRef& run : runs) all += run->summary().counts.entries;
+  for (const RunRef& run : runs) {
+    expected.entries = wanted * run->summary().counts.entries / all;
+    layers.push_back(
+        {run->reader().Scan(start, contents, meter, expected), &run->summary().deleted});
+  }
 }
 
 std::optional<std::string_view> LeastKey(RunSpan runs) {

@@ -87,9 +87,10 @@ Task<Result<>> OpenAllReadable(Runs runs);
 Task<Result<>> AwaitRepairs(Runs runs);
 // What the newest of the runs that knows of the key says. They must outlive the task.
 Task<Result<table::Found>> GetFrom(RunSpan runs, table::Probe probe);
-// Scans the open runs from `start`, as further layers of a merge.
+// Scans the open runs from `start`, as further layers of a merge. `expected` is of them all.
 void AddLayers(std::vector<table::MergingCursor::Layer>& layers, RunSpan runs,
-               std::string_view start, table::Contents contents, Meter& meter = Meter::Unlimited());
+               std::string_view start, table::Contents contents, Meter& meter = Meter::Unlimited(),
+               table::Expected expected = {});
 // These two are of those that are open.
 [[nodiscard]] std::optional<std::string_view> LeastKey(RunSpan runs);
 [[nodiscard]] std::string_view GreatestKey(RunSpan runs);

@@ -1,8 +1,9 @@
 #include "engine/sampler.h"
 
-#include "table/keys.h"
-
 #include <utility>
+
+#include "engine/heavy_jobs.h"
+#include "table/keys.h"
 
 namespace neap::engine {
 namespace {
@@ -27,18 +28,30 @@ Task<Result<std::string>> DrawKey(table::Run& run, const table::BlockSpan& block
   co_return drawn;
 }
 
+Task<Result<bool>> HaveLargeValues(const Runs& runs) {
+  for (const RunRef& run : runs) {
+    if (run->size_bytes() <= HeavyJobs::kLightBytes) continue;
+    NEAP_CO_LET(const std::uint64_t bytes, co_await run->reader().LargestSectionBytes());
+    if (bytes > HeavyJobs::kLightBytes) co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<std::vector<Fate>> Sampler::Draw(const std::vector<SliceRef>& slices, std::size_t count) {
-  std::vector<Fate> fates;
-  for (const Spot& spot : Choose(slices, count)) {
-    Fate& fate = fates.emplace_back(spot.slice);
-    if (spot.slice->gone) continue;
-    const Byte byte = Find(spot);
-    if (!IsHidden(byte) && SurelyAlive(byte)) continue;
+  const std::vector<Spot> spots = Choose(slices, count);
+  std::vector<Fate> fates(spots.size());
+  const auto draw = [&](std::size_t at) -> Task<Result<>> {
+    Fate& fate = fates[at] = {spots[at].slice};
+    if (fate.slice->gone) co_return {};
+    const Byte byte = Find(spots[at]);
+    if (!IsHidden(byte) && SurelyAlive(byte)) co_return {};
     fate = (co_await Judge(byte)).value_or(fate);
     co_await io::Yield(context_.shared.runtime);
-  }
+    co_return {};
+  };
+  std::ignore = co_await ForEach(spots.size(), at_once_, draw);
   co_return fates;
 }
 
@@ -75,6 +88,8 @@ Sampler::Byte Sampler::Find(const Spot& spot) const {
 }
 
 bool Sampler::SurelyAlive(const Byte& byte) const {
+  if (foreign_end_ < Expiry::max() && context_.MayHoldForeignKeys(byte.slice->state.purged_through))
+    return false;
   const table::Counts& counts = byte.runs.back()->record().counts;
   return byte.runs.size() == 1 && memtables_.memory_bytes() == 0 && counts.tombstones == 0 &&
          counts.deleted_ranges == 0 && !counts.first_expiry;
@@ -89,11 +104,17 @@ Task<Result<Fate>> Sampler::Judge(const Byte& byte) {
   if (!block && !run.summary().deleted.empty()) co_return dead;
   if (!block || block->entries == 0) co_return Fate{byte.slice};
 
+  // Several such samples at once would take too much memory.
+  NEAP_CO_LET(const bool large, co_await HaveLargeValues(byte.runs));
+  std::optional<Semaphore::Permit> alone;
+  if (large || block->entries == 1) alone.emplace(co_await large_values_.Acquire());
+
   NEAP_CO_LET(const std::string key,
               co_await DrawKey(run, *block, context_.shared.runtime.random()));
   const std::unique_ptr<table::Cursor> cursor = run.Scan(key);
   NEAP_CO_TRY(co_await cursor->Load());
   const table::Entry& entry = cursor->entry();
+  if (context_.Hides(byte.slice->family, entry.key)) co_return Fate{byte.slice, foreign_end_};
   if (entry.tombstone) co_return dead;
   NEAP_CO_LET(
       const table::Found newer,
@@ -101,7 +122,7 @@ Task<Result<Fate>> Sampler::Judge(const Byte& byte) {
   if (newer.kind != table::Found::Kind::kNothing) co_return dead;
   const Fate own = AfterUnflushed(byte, entry);
   if (!IsHidden(byte) || own.dies == Expiry::min()) co_return own;
-  NEAP_CO_LET(const Expiry end, co_await orphans_.EndOf(entry.key));
+  NEAP_CO_LET(const Expiry end, co_await orphans_.EndOf(entry.key, foreign_end_));
   co_return end < own.dies ? Fate{byte.slice, end} : own;
 }
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/sync.h"
 #include "engine/context.h"
 #include "engine/memtable.h"
 #include "engine/orphans.h"
@@ -29,6 +30,10 @@ class Sampler {
   Sampler(const Context& context, const Memtables& memtables, const Tree& tree, Orphans& orphans)
       : context_(context), memtables_(memtables), tree_(tree), orphans_(orphans) {}
 
+  // Whether other partitions' keys count as dead. If they always did, a split would have all of its
+  // slices rewritten at once, on both sides.
+  void set_foreign_keys_count(bool count) { foreign_end_ = count ? Expiry::min() : Expiry::max(); }
+  void set_at_once(std::size_t samples) { at_once_ = samples; }
   // Draws `count` bytes of the slices' runs. One that cannot be read counts as alive.
   Task<std::vector<Fate>> Draw(const std::vector<SliceRef>& slices, std::size_t count);
 
@@ -60,6 +65,9 @@ class Sampler {
   const Memtables& memtables_;
   const Tree& tree_;
   Orphans& orphans_;
+  Expiry foreign_end_ = Expiry::max();
+  std::size_t at_once_ = 1;
+  Semaphore large_values_{1};
 };
 
 }  // namespace neap::engine

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/slots.h"
 #include "base/time.h"
 #include "schedule/identity.h"
 #include "table/entry.h"
@@ -47,6 +48,7 @@ struct Retention {
 // families that there were when it was made.
 struct Settings {
   static constexpr std::size_t kFieldsInV1 = 8;
+  static constexpr std::size_t kFieldsInV5 = 10;
 
   // After the families that the database began with comes one that a tenant can't select: see
   // engine/members.h. Those added later follow it, so their indexes are one more than SELECT's.
@@ -83,6 +85,9 @@ struct Settings {
   std::uint64_t max_operations_per_s = 0;
   std::uint32_t added_families = 0;
   std::vector<Retention> retention;  // In the order of `families`. It may be shorter.
+  // The slots that a partition began with, less those that are safe in a child of its. It owns
+  // those in its manifest, once that has any.
+  std::optional<SlotSet> first_slots;
 
   bool operator==(const Settings&) const = default;
 };

@@ -63,9 +63,12 @@ struct Shared {
   Waitlist waitlist;
   // Told of each periodic rewrite once it has committed. May be empty.
   std::function<void(DbId, std::string_view family, const schedule::Rewrite&)> on_rewrite;
+  // Told of each job that the pool has finished. May be empty.
+  std::function<void(DbId, std::uint64_t input_bytes)> on_job;
   // Asked to mend a database's collections after a salvage. It does not wait. May be empty.
   std::function<void(DbId)> mend;
   Counters counters;
+  std::size_t keys_warming = 0;  // See engine/warming.cc.
   // One for all of a host's folders.
   std::shared_ptr<HeavyJobs> heavy_jobs = std::make_shared<HeavyJobs>();
 };

@@ -220,7 +220,7 @@ void Sleepers::BeginEntry(const Entry& entry) {
   SweepSoon();
 }
 
-void Sleepers::OnWrites(const Bytes& logged) {
+void Sleepers::OnWrites(const Bytes& logged, const Memtable& memtable) {
   if (!has_waiters() && listeners_.empty()) return;
   std::set<KeyHash> awaited;
   for (std::string_view writes = logged.view(); !writes.empty();) {
@@ -240,12 +240,20 @@ void Sleepers::OnWrites(const Bytes& logged) {
     awaited.insert(key);
     if (entry_.news) lines_.OnWrite(write, key);
     if (write.entry.expiry) {
-      unseen_[key] = logged.Share(from.substr(0, from.size() - writes.size()));
+      Bytes put = write.patches ? memtable.Patched(write.family, write.entry.key)
+                                : logged.Share(from.substr(0, from.size() - writes.size()));
+      if (!put.empty()) unseen_[key] = std::move(put);
     }
   }
   for (const KeyHash key : awaited) {
     lines_.EndWrites(key);
     entry_.news ? WakeAt(key) : Review(key, 1);
+  }
+}
+
+void Sleepers::EndVigils() {
+  for (Places* places : {&vigils_, &listeners_}) {
+    while (!places->empty()) places->begin()->second->Wake();
   }
 }
 

@@ -15,6 +15,7 @@
 #include "base/sync.h"
 #include "engine/demand.h"
 #include "engine/lines_copy.h"
+#include "engine/memtable.h"
 #include "io/runtime.h"
 
 namespace neap::engine {
@@ -94,8 +95,10 @@ class Sleepers {
   // Call these in this order as a transaction takes effect: the first two if it has writes, and
   // the last if it is a try.
   void BeginEntry(const Entry& entry);
-  void OnWrites(const Bytes& logged);
+  void OnWrites(const Bytes& logged, const Memtable& memtable);
   void OnVisit(const Visit& visit) { TakeVisit(visit, /*copied=*/true); }
+  // As if the time of each were up.
+  void EndVigils();
   // During a try, whose reads still hold: see Lines.
   void OnLooked(Lines::Place place);
 

@@ -92,7 +92,8 @@ Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Ins
   const RunSpan folded = RunSpan(newer.runs).subspan(newer.top_runs);
   run->oldest_write = std::min(newer.oldest_write, OldestWrite(folded));
   run->clean_from = std::min(newer.oldest_write, CleanFrom(folded));
-  if (!NamesDeletedKeys(*run)) run->clean_from = std::max(run->clean_from, newer.through);
+  if (!NamesDeletedKeys(*run) && !context.MayHoldForeignKeys(run->clean_from))
+    run->clean_from = std::max(run->clean_from, newer.through);
   older.insert(older.begin(), std::move(run));
   co_return older;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -37,6 +38,10 @@ Task<absl::btree_set<const char*>> FindSuperseded(std::string_view rest, Meter& 
       latest.clear();
       continue;
     }
+    if (write.patches) {
+      latest.erase(std::pair(write.family, entry.key));
+      continue;
+    }
     bool was_typed = false;
     if (const auto earlier = latest.extract(std::pair(write.family, entry.key))) {
       was_typed = earlier.mapped().typed;
@@ -51,15 +56,18 @@ Task<absl::btree_set<const char*>> FindSuperseded(std::string_view rest, Meter& 
 
 }  // namespace
 
-Task<> DropSuperseded(std::string& writes, std::size_t from, Meter& meter) {
+Task<> DropSuperseded(std::string& writes, std::size_t from, std::span<std::size_t> patches,
+                      Meter& meter) {
   std::string_view rest = std::string_view(writes).substr(from);
   const absl::btree_set<const char*> superseded = co_await FindSuperseded(rest, meter);
   if (superseded.empty()) co_return;
   std::size_t kept_bytes = from;
+  auto patch = std::ranges::lower_bound(patches, from);
   while (!rest.empty()) {
     if (meter.MustRest()) co_await meter.Rest();
     const std::string_view write = TakeWrites(rest, 1);
     if (superseded.contains(write.data())) continue;
+    if (patch != patches.end() && writes.data() + *patch == write.data()) *patch++ = kept_bytes;
     std::memmove(writes.data() + kept_bytes, write.data(), write.size());
     kept_bytes += write.size();
     meter.Spend(kVisitCost + write.size());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <string>
 
 #include "base/meter.h"
@@ -10,6 +11,9 @@ namespace neap::engine {
 
 // From that offset on, and but for small ones. The rest keep their order, and keys become ready for
 // blocked clients at the same points in it. It changes nothing if the meter starves.
-Task<> DropSuperseded(std::string& writes, std::size_t from, Meter& meter);
+// A patch stays, and so does its base. `patches` has the offsets of some, in order, and follows
+// them.
+Task<> DropSuperseded(std::string& writes, std::size_t from, std::span<std::size_t> patches,
+                      Meter& meter);
 
 }  // namespace neap::engine

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "base/rare.h"
 #include "engine/merge_policy.h"
@@ -18,7 +19,7 @@ constexpr std::size_t kRefuseAtRuns = 8 * kMostRuns;
 
 // The rate allowed, in flushes a second, as each pressure goes from 0 to 1.
 constexpr double kFastest = 4;
-constexpr double kSlowestForPile = 1.0 / 8;
+constexpr double kSlowestForPool = 1.0 / 8;
 constexpr double kSlowestForMemory = 1.0 / 64;
 
 // Of backlog, in memtables. With back-to-back flushes, memory peaks at twice that.
@@ -31,6 +32,8 @@ constexpr Duration kLongestTurn = 1s;
 constexpr Duration kPoll = 20ms;
 // Writers may run this far ahead, so that small writes do not each need a timer.
 constexpr Duration kSlack = 1ms;
+// They may make up for a pause of this long, or waiting for commits would keep them under the rate.
+constexpr Duration kLongestPause = 20ms;
 
 }  // namespace
 
@@ -78,10 +81,18 @@ void Throttle::Charge(std::size_t bytes) {
   const auto rate = [](double pressure, double slowest) {
     return kFastest * std::pow(slowest / kFastest, std::clamp(pressure, 0.0, 1.0));
   };
-  const double bytes_per_s =
-      static_cast<double>(context_.shared.memory.limits().flush_bytes) *
-      std::min(rate(MemoryPressure(), kSlowestForMemory), rate(PoolPressure(), kSlowestForPile));
-  next_turn_ = std::max(next_turn_, context_.shared.runtime.Now()) +
+  const Uptime now = context_.shared.runtime.Now();
+  const auto flush_bytes = static_cast<double>(context_.shared.memory.limits().flush_bytes);
+  double bytes_per_s = std::numeric_limits<double>::infinity();
+  if (MemoryPressure() > 0 || PilePressure() > 0) {
+    bytes_per_s = flush_bytes * std::min(rate(MemoryPressure(), kSlowestForMemory),
+                                         rate(PilePressure(), kSlowestForPool));
+  }
+  if (const ReclaimPace& pace = dead_space_.pace(); pace.Pressure() > 0) {
+    Rare<"engine: overwrites were paced">();
+    bytes_per_s = std::min(bytes_per_s, pace.BytesPerS(kSlowestForPool * flush_bytes, now));
+  }
+  next_turn_ = std::max(next_turn_, now - kLongestPause) +
                std::min(Scale(1s, static_cast<double>(bytes) / bytes_per_s), kLongestTurn);
 }
 

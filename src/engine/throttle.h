@@ -33,7 +33,7 @@ class Throttle {
   [[nodiscard]] double MemoryPressure() const;
   [[nodiscard]] double PilePressure() const;
   [[nodiscard]] double PoolPressure() const {
-    return std::max(PilePressure(), dead_space_.Pressure());
+    return std::max(PilePressure(), dead_space_.pace().Pressure());
   }
   [[nodiscard]] bool Stopped() const;
 

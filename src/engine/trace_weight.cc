@@ -9,7 +9,11 @@ std::uint64_t TraceWeight::bytes() const {
   for (const Share& share : shares_) {
     if (const RunRef run = share.run.lock(); run && !run->left) sum += share.bytes;
   }
-  return sum;
+  // After a split the files count only in part, and so do the traces in them.
+  if (tree_.own_bytes() == tree_.size_bytes()) return sum;
+  return static_cast<std::uint64_t>(static_cast<double>(sum) *
+                                    static_cast<double>(tree_.own_bytes()) /
+                                    static_cast<double>(tree_.size_bytes()));
 }
 
 Task<> TraceWeight::Update() {

@@ -17,8 +17,10 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "base/time.h"
+#include "engine/forecast.h"
 #include "engine/listing.h"
 #include "engine/queue_work.h"
+#include "engine/slot_use.h"
 #include "table/cursor.h"
 #include "table/entry.h"
 #include "table/lookup.h"
@@ -57,13 +59,29 @@ struct Page {
 };
 
 struct Tally {
+  static constexpr std::size_t kFieldsInV5 = 2;
+
+  // It takes on the `next` of `more`.
+  void Add(const Tally& more) {
+    keys += more.keys;
+    next = more.next;
+    lasting += more.lasting;
+    expiring += more.expiring;
+    ttl_sum_ms += more.ttl_sum_ms;
+  }
+  [[nodiscard]] bool knows_expiries() const { return lasting + expiring == keys; }
+
   std::uint64_t keys = 0;
   std::optional<std::string> next;  // As in Page.
+  // Only CountAll gives the rest, from format 6.
+  std::uint64_t lasting = 0;
+  std::uint64_t expiring = 0;
+  double ttl_sum_ms = 0;
 };
 
 // The same, of several families.
 struct Tallies {
-  std::vector<std::uint64_t> keys;  // Empty while there is a `next`.
+  std::vector<Tally> families;  // Empty while there is a `next`.
   std::optional<std::string> next;
 };
 
@@ -131,6 +149,14 @@ class Transaction {
   // The time of day, for a client. It is before none that was told before this began, unless a
   // clock has been set back.
   [[nodiscard]] virtual Instant TellTime() const { return now() + Lag(); }
+  // From now on it finds keys that have expired, as long as Journal::KeepsExpired keeps them.
+  void SeeExpired() { sees_expired_ = true; }
+  [[nodiscard]] bool sees_expired() const { return sees_expired_; }
+  // Whether a key that is given this expiry may as well be deleted.
+  [[nodiscard]] bool HasPassed(std::optional<Expiry> expiry) const {
+    return expiry && !sees_expired_ &&
+           *expiry <= std::chrono::floor<std::chrono::milliseconds>(PeekTime());
+  }
   // When a time to live starts, so that it never ends early. Fails if it might end far too late.
   [[nodiscard]] Result<Expiry> LifeStart() const { return LifeStartAt(now()); }
   // The same for an expiry that is given to NoteExpiry, and used for nothing else.
@@ -138,6 +164,11 @@ class Transaction {
   // An expiry that counts from MovableLifeStart is put off if the transaction is logged late.
   virtual void NoteExpiry(Expiry /*expiry*/, bool /*from_life_start*/) {}
   [[nodiscard]] virtual bool HasTtl(FamilyIndex /*family*/) const { return false; }
+  // The expiry that the family's TTL leaves to a key that is put with this one.
+  [[nodiscard]] virtual std::optional<Expiry> BoundByFamily(FamilyIndex /*family*/,
+                                                            std::optional<Expiry> expiry) {
+    return expiry;
+  }
   // Whether a write that leaves this value as it is must store it all the same, for its expiry.
   [[nodiscard]] bool Renews(FamilyIndex family, const Value& value) const {
     return value.by_family || HasTtl(family);
@@ -156,6 +187,14 @@ class Transaction {
     if (number < all_families() - 1) return static_cast<FamilyIndex>(number + 1);
     return Fail(ErrorKind::kUnavailable, "column family {} is not ready yet", number);
   }
+  // The slots whose keys it may write. Null unless the database is a partition.
+  [[nodiscard]] virtual const SlotSet* slots() const { return nullptr; }
+  // From now on, slot_use() takes in every key and range of the tenant's that is read or written.
+  void RestartSlotUse() { slot_use_.emplace(); }
+  // Null until then.
+  [[nodiscard]] SlotUse* slot_use() { return slot_use_ ? &*slot_use_ : nullptr; }
+  // It may be null, and must be taken back before it is destroyed.
+  virtual void set_forecast(Forecast* /*forecast*/) {}
   // A random number.
   virtual std::uint64_t Draw() = 0;
 
@@ -252,12 +291,20 @@ class Transaction {
   virtual void NoteStep(bool /*grows*/) {}
   // For its commands to fill in. Null if it has no quota to meet.
   [[nodiscard]] virtual QueueWork* queue_work() { return nullptr; }
+  // Since its first run began.
+  [[nodiscard]] virtual Duration Elapsed() const { return {}; }
 
   void Put(FamilyIndex family, std::string_view key, std::string_view value,
            std::optional<Expiry> expiry) {
     Put(family, {key, value, expiry});
   }
   virtual void Put(FamilyIndex family, const table::Entry& entry) = 0;
+  // As Put, but the entry's value is a patch (engine/patch.h). `base` is what Get gave, and is
+  // still held. If it returns false it has done nothing, and the whole value must be put.
+  [[nodiscard]] virtual bool Patch(FamilyIndex /*family*/, const table::Entry& /*entry*/,
+                                   std::string_view /*base*/) {
+    return false;
+  }
   // For a large value, which is the pieces end to end. It rests as it copies them.
   virtual Task<> PutGradually(FamilyIndex family, table::Entry entry,
                               std::span<const std::string_view> pieces) {
@@ -279,6 +326,16 @@ class Transaction {
  protected:
   ~Transaction() = default;
 
+  // Whatever reads or writes calls one of these first.
+  void UseKey(FamilyIndex family, std::string_view key) {
+    if (slot_use_ && family != hidden_family()) [[unlikely]]
+      slot_use_->AddKey(key);
+  }
+  void UseRange(FamilyIndex family) {
+    if (slot_use_ && family != hidden_family()) [[unlikely]]
+      slot_use_->ranged = true;
+  }
+
  private:
   [[nodiscard]] Result<Expiry> LifeStartAt(Instant time) const {
     const Duration lag = Lag();
@@ -286,6 +343,9 @@ class Transaction {
     return std::chrono::floor<std::chrono::milliseconds>(time) +
            std::chrono::ceil<std::chrono::milliseconds>(lag);
   }
+
+  std::optional<SlotUse> slot_use_;
+  bool sees_expired_ = false;
 };
 
 }  // namespace neap::engine

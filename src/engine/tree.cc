@@ -47,6 +47,7 @@ Splice Describe(const Change& change, bool apart, Format format) {
         record.oldest_write = std::min(run->oldest_write, run->clean_from);
     }
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
+    slice.foreign_bytes = std::min(stack.foreign_bytes, SizeBytes(slice));
     if (!slice.runs.empty()) splice.after.push_back(std::move(slice));
   }
   return splice;
@@ -162,6 +163,14 @@ Task<Result<>> Tree::Commit(Draft draft) {
   NEAP_CO_TRY(CheckNeighbours(draft));
   NEAP_CHECK(!std::exchange(committing_, true));
   Edit edit{.flushed_index = draft.flushed_index, .schedule = std::move(draft.schedule)};
+  if (!context_.manifest.slots && !context_.MissedSplit() &&
+      context_.shared.runtime.format() >= Format::kV6) {
+    edit.slots = context_.settings.first_slots;
+  }
+  if (draft.shared_through) edit.slots = *context_.slots();
+  if (draft.cession) edit.slots = context_.slots()->Without(draft.cession->slots);
+  edit.cession = std::move(draft.cession);
+  edit.shared_through = draft.shared_through;
   for (const Change& change : draft.changes) {
     Splice splice = Describe(change, LeavesApart(change), context_.shared.runtime.format());
     if (splice.before.empty() && splice.after.empty()) continue;
@@ -212,10 +221,21 @@ bool Tree::Apply(const Edit& edit, const Observer& observer) {
       for (const SliceRef& slice : family.slices) slice->ahead_index = 0;
     }
   }
+  for (FamilyIndex family = 0; edit.cession && family < families(); ++family) {
+    for (const SliceRef& slice : slices(family)) {
+      SetForeignBytes(*slice,
+                      context_.manifest.families[family].slices[slice->position].foreign_bytes);
+    }
+  }
   for (const SliceRef& slice : removed) observer(slice);
   for (const SliceRef& slice : changed) observer(slice);
   edited_.NotifyAll();
   return true;
+}
+
+void Tree::SetForeignBytes(LiveSlice& slice, std::uint64_t bytes) {
+  foreign_bytes_ -= std::exchange(slice.foreign_bytes, bytes);
+  foreign_bytes_ += bytes;
 }
 
 RunRef Tree::Adopt(const Run& record, RunsById& leaving) {
@@ -254,6 +274,7 @@ void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
   RunsById leaving_runs;
   for (const SliceRef& slice : std::span(first, last)) {
     slice->bound.reset();
+    SetForeignBytes(*slice, 0);
     for (RunRef& run : std::exchange(slice->runs, {})) Release(std::move(run), leaving_runs);
     leaving.emplace(slice->state.number, slice);
   }
@@ -272,9 +293,11 @@ void Tree::Apply(const Splice& splice, std::vector<SliceRef>& removed,
     slice->ahead_index = record.ahead_index;
     slice->top_index = record.top_index;
     slice->apart = record.apart;
+    SetForeignBytes(*slice, record.foreign_bytes);
     for (const Run& run : record.runs) slice->runs.push_back(Adopt(run, leaving_runs));
     changed.push_back(slice);
   }
+  if (!after.empty()) RewarmSoon(splice.family, leaving_runs);
   for (const auto& [number, slice] : leaving) {
     slice->gone = true;
     removed.push_back(slice);

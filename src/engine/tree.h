@@ -23,6 +23,7 @@
 
 #include "base/sync.h"
 #include "engine/context.h"
+#include "engine/forecast.h"
 #include "engine/manifest.h"
 #include "engine/run_file.h"
 #include "table/run.h"
@@ -34,6 +35,7 @@ struct Stack {
   Runs runs;
   LogIndex ahead_index = 0;  // See Slice.
   LogIndex top_index = 0;
+  std::uint64_t foreign_bytes = 0;
 };
 
 // A point in the database's history, by its time and by its log.
@@ -93,6 +95,8 @@ struct Draft {
   std::map<FamilyIndex, Top> tops;
   std::optional<LogIndex> flushed_index;
   std::optional<schedule::DatabaseState> schedule;
+  std::optional<Cession> cession;
+  std::optional<Instant> shared_through;
 };
 
 // When a blind slice's bound is guessed. Only a salvage may guess always.
@@ -112,6 +116,8 @@ class Tree {
   [[nodiscard]] FamilyIndex families() const { return static_cast<FamilyIndex>(families_.size()); }
   [[nodiscard]] std::size_t slice_count() const;
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // Less an estimate of other partitions' keys.
+  [[nodiscard]] std::uint64_t own_bytes() const { return size_bytes_ - foreign_bytes_; }
   // Null at the family's ends.
   [[nodiscard]] SliceRef Before(const LiveSlice& slice) const;
   [[nodiscard]] SliceRef After(const LiveSlice& slice) const;
@@ -129,6 +135,8 @@ class Tree {
                                                    table::GlanceDepth depth) const;
   Task<Result<table::Found>> Get(FamilyIndex family, table::Probe probe);
 
+  // Reads them into the cache side by side, unless the disk has too much of that to do.
+  Task<> WarmTogether(std::span<const Forecast::Key> keys);
   // `key` must stay valid until the task ends.
   Task<Result<Place>> Locate(FamilyIndex family, std::string_view key,
                              Guess guess = Guess::kIfSafe);
@@ -191,14 +199,22 @@ class Tree {
   void Release(RunRef run, RunsById& leaving);
   void Apply(const Splice& splice, std::vector<SliceRef>& removed, std::vector<SliceRef>& changed);
   void Apply(const TopChange& change);
+  void SetForeignBytes(LiveSlice& slice, std::uint64_t bytes);
+
+  Task<Result<>> Warm(FamilyIndex family, std::string_view key, table::Warmth warmth);
+  // Looks up again what was cached of the runs that have `left`.
+  void RewarmSoon(FamilyIndex family, const RunsById& left);
+  Task<> Rewarm(FamilyIndex family, std::shared_ptr<table::Run> old);
 
   const Context& context_;
   std::vector<LiveFamily> families_;
   std::uint64_t edits_;
   std::uint64_t size_bytes_ = 0;
+  std::uint64_t foreign_bytes_ = 0;
   bool committing_ = false;
   RunsById arriving_;  // Already open, so that no read has to wait for a new run.
   Signal edited_;
+  Scope rewarming_;
 };
 
 // Whether one of its runs is unreadable, and the others are open.

@@ -8,26 +8,32 @@
 namespace neap::engine {
 
 View::View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
-           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
+           const SlotSet* visible)
     : View(family, std::move(range), place.slice ? tree.Layers(*place.slice) : Runs{},
-           place.bounds.end, memtables, limits) {}
+           place.slice ? place.slice->state.purged_through : Instant{}, place.bounds.end, memtables,
+           limits, visible) {}
 
-View::View(FamilyIndex family, KeyRange range, Runs runs, const std::optional<std::string>& end,
-           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits)
+View::View(FamilyIndex family, KeyRange range, Runs runs, Instant purged_through,
+           const std::optional<std::string>& end,
+           std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
+           const SlotSet* visible)
     : family_(family),
       start_(range.start),
       rest_(std::move(range)),
       visits_left_(limits.visits),
-      runs_(std::move(runs)) {
+      wanted_values_(limits.values),
+      runs_(std::move(runs)),
+      purged_through_(purged_through),
+      visible_(visible) {
   StopAt(end);
   for (const std::shared_ptr<Memtable>& memtable : memtables) {
     FamilyKeys* keys = memtable ? memtable->keys(family) : nullptr;
     if (keys == nullptr) continue;
-    Excerpt excerpt = keys->Cut(rest_, limits);
+    Excerpt excerpt = keys->Cut(rest_, limits, memtable);
     StopAt(excerpt.stop);
     if (excerpt.empty()) continue;
     table::RangeSet deleted = excerpt.DeletedRanges();
-    excerpt.owner = memtable;
     unflushed_.push_back({std::move(excerpt), std::move(deleted)});
   }
 }
@@ -76,18 +82,21 @@ Task<Result<bool>> View::Advance(Contents contents, Meter& meter, Visitor visit)
       layer.cursor->SkipTo(rest_.start);
     }
   }
-  AddLayers(layers, runs_, rest_.start, contents, meter);
+  AddLayers(layers, runs_, rest_.start, contents, meter, {rest_.end, wanted_values_});
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !rest_.EndsAfter(cursor.entry().key)) co_return true;
     const table::Entry& entry = cursor.entry();
     rest_.start.assign(entry.key).push_back('\0');
     --visits_left_;
-    if ((!entry.tombstone && !visit(entry)) || visits_left_ == 0) co_return false;
+    const bool shown =
+        !entry.tombstone && (visible_ == nullptr || visible_->Contains(SlotOf(entry.key)));
+    if ((shown && !visit(entry)) || visits_left_ == 0) co_return false;
   }
 }
 
-const table::Counts* View::WholeRun() const {
+const table::Counts* View::WholeRun(const Context& context) const {
+  if (visible_ != nullptr && context.MayHoldForeignKeys(purged_through_)) return nullptr;
   if (!unflushed_.empty() || runs_.size() != 1 || !runs_.front()->is_open()) return nullptr;
   const table::Summary& summary = runs_.front()->summary();
   const bool whole = rest_.Contains(summary.first_key) && rest_.Contains(summary.last_key);

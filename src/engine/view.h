@@ -23,12 +23,16 @@ class View {
   // Returns whether to go on.
   using Visitor = absl::FunctionRef<bool(const table::Entry&)>;
 
-  // `place` is where the range starts. The memtables come newest first, and may be null.
+  // `place` is where the range starts. The memtables come newest first, and may be null. Unless
+  // `visible` is null, it hides the keys of all other slots.
   View(FamilyIndex family, KeyRange range, const Tree& tree, const Place& place,
-       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
-  // The runs speak for the keys before `end`.
-  View(FamilyIndex family, KeyRange range, Runs runs, const std::optional<std::string>& end,
-       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits);
+       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
+       const SlotSet* visible);
+  // The runs speak for the keys before `end`, and their slice is purged through that time.
+  View(FamilyIndex family, KeyRange range, Runs runs, Instant purged_through,
+       const std::optional<std::string>& end,
+       std::initializer_list<std::shared_ptr<Memtable>> memtables, FamilyKeys::Limits limits,
+       const SlotSet* visible);
 
   [[nodiscard]] FamilyIndex family() const { return family_; }
   [[nodiscard]] const std::string& start() const { return start_; }
@@ -43,7 +47,7 @@ class View {
   // the range.
   Task<Result<std::optional<std::string>>> Walk(Contents contents, Meter& meter, Visitor visit);
   // The counts of its one run, if it is exactly that. Otherwise null.
-  [[nodiscard]] const table::Counts* WholeRun() const;
+  [[nodiscard]] const table::Counts* WholeRun(const Context& context) const;
   // Where to go on after all of it.
   [[nodiscard]] std::optional<std::string> Beyond() const;
 
@@ -62,8 +66,11 @@ class View {
   KeyRange rest_;
   bool cut_short_ = false;  // Whether `rest_` ends before the range that was asked for.
   std::size_t visits_left_;
+  std::size_t wanted_values_;
   std::vector<Unflushed> unflushed_;
   Runs runs_;
+  Instant purged_through_;
+  const SlotSet* visible_;
 };
 
 }  // namespace neap::engine

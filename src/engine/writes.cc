@@ -1,9 +1,12 @@
 #include "engine/writes.h"
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "engine/patch.h"
 
 namespace neap::engine {
 namespace {
@@ -22,8 +25,8 @@ enum class Kind : std::uint8_t {
   kPutTypedByTenant,
 };
 
-// The most that a write's numbers take.
-constexpr std::size_t kOverheadBytes = 24;
+// Added to the kind of a put.
+constexpr std::uint8_t kPatchBit = 16;
 
 Kind KindOfPut(const table::Entry& entry) {
   if (!entry.expiry) return entry.typed ? Kind::kPutTyped : Kind::kPut;
@@ -47,11 +50,53 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
   return encoder;
 }
 
+// Numbers as Encoder has them, without a string's check of its room at each byte.
+class Numbers {
+ public:
+  void Put(std::uint64_t number) {
+    for (; number >= 0x80; number >>= 7) bytes_[size_++] = static_cast<char>(number | 0x80);
+    bytes_[size_++] = static_cast<char>(number);
+  }
+  void Put(table::Expiry expiry) {
+    const std::int64_t count = expiry.time_since_epoch().count();
+    const auto bits = static_cast<std::uint64_t>(count) << 1;
+    Put(count < 0 ? ~bits : bits);
+  }
+  [[nodiscard]] std::string_view view() const { return {bytes_.data(), size_}; }
+
+ private:
+  std::array<char, kWriteOverheadBytes> bytes_{};
+  std::size_t size_ = 0;
+};
+
+// What a put has before its key, and between that and its value.
+struct PutNumbers {
+  PutNumbers(FamilyIndex family, const table::Entry& entry, std::uint8_t more_bits) {
+    before_key.Put(static_cast<std::uint8_t>(KindOfPut(entry)) | more_bits);
+    before_key.Put(family);
+    before_key.Put(entry.key.size());
+    if (entry.expiry) before_value.Put(*entry.expiry);
+    before_value.Put(entry.value.size());
+  }
+
+  Numbers before_key;
+  Numbers before_value;
+};
+
+void AppendPut(std::string& out, FamilyIndex family, const table::Entry& entry,
+               std::uint8_t more_bits) {
+  const PutNumbers numbers(family, entry, more_bits);
+  out.append(numbers.before_key.view()).append(entry.key);
+  out.append(numbers.before_value.view()).append(entry.value);
+}
+
 // Inlined, because every lookup in a memtable comes through here.
 [[gnu::always_inline]] inline bool Parse(std::string_view& rest, Write& write) {
   const Bytes input(nullptr, rest);
   Decoder decoder(input);
-  const auto kind = decoder.Take<Kind>();
+  const auto bits = decoder.Take<std::uint8_t>();
+  const auto kind = static_cast<Kind>(bits & ~kPatchBit);
+  write.patches = (bits & kPatchBit) != 0;
   decoder.Get(write.family);
   decoder.Get(write.entry.key);
   if (kind == Kind::kPutExpiring || kind >= Kind::kPutTypedExpiring) {
@@ -69,6 +114,7 @@ Encoder Begin(std::string& out, Kind kind, FamilyIndex family, std::string_view 
 }
 
 bool WithinLimits(const Write& write) {
+  if (write.patches && !Measure(write.entry.value)) return false;
   if (write.deletes_range) return !write.end || write.entry.key < *write.end;
   return write.entry.key.size() <= table::kMaxKeyBytes &&
          write.entry.value.size() <= table::kMaxValueBytes;
@@ -77,14 +123,26 @@ bool WithinLimits(const Write& write) {
 }  // namespace
 
 void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry) {
-  if (out.empty()) out.reserve(entry.key.size() + entry.value.size() + kOverheadBytes);
+  if (out.empty()) out.reserve(entry.key.size() + entry.value.size() + kWriteOverheadBytes);
   if (entry.tombstone) {
     Begin(out, Kind::kDelete, family, entry.key);
     return;
   }
-  Encoder encoder = Begin(out, KindOfPut(entry), family, entry.key);
-  if (entry.expiry) encoder.Put(*entry.expiry);
-  encoder.Put(entry.value);
+  AppendPut(out, family, entry, 0);
+}
+
+void AppendPatch(std::string& out, FamilyIndex family, const table::Entry& entry) {
+  AppendPut(out, family, entry, kPatchBit);
+}
+
+std::string_view EncodeAround(char* value, FamilyIndex family, const table::Entry& entry) {
+  const PutNumbers numbers(family, entry, 0);
+  char* start = value;
+  for (const std::string_view part :
+       {numbers.before_value.view(), entry.key, numbers.before_key.view()}) {
+    start = std::ranges::copy_backward(part, start).out;
+  }
+  return {start, value + entry.value.size()};
 }
 
 void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted) {
@@ -94,7 +152,7 @@ void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& de
 Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry entry,
                             std::span<const std::string_view> pieces, const Breather& breathe) {
   const std::size_t value_bytes = neap::SizeBytes(pieces);
-  co_await ReserveGradually(out, entry.key.size() + value_bytes + kOverheadBytes, breathe);
+  co_await ReserveGradually(out, entry.key.size() + value_bytes + kWriteOverheadBytes, breathe);
   entry.value = {};
   AppendWrite(out, family, entry);
   out.pop_back();  // The length of that empty value.
@@ -131,6 +189,12 @@ Write TakeWrite(std::string_view& rest) {
   Write write;
   NEAP_CHECK(Parse(rest, write));
   return write;
+}
+
+std::string_view KeyOf(std::string_view write) {
+  // Mostly its family and its key's length take a byte each.
+  if (((write[1] | write[2]) & 0x80) != 0) return EntryOf(write).key;
+  return {write.data() + 3, static_cast<std::size_t>(write[2])};
 }
 
 std::string_view TakeWrites(std::string_view& rest, std::size_t count) {

@@ -24,10 +24,20 @@ struct Write {
   // A range delete is a tombstone for its first key, with these two.
   bool deletes_range = false;
   std::optional<std::string_view> end;
+  // The entry's value is a patch, for the value that the last write to its key left.
+  bool patches = false;
 };
+
+// The most that a write's numbers take.
+inline constexpr std::size_t kWriteOverheadBytes = 24;
 
 void AppendWrite(std::string& out, FamilyIndex family, const table::Entry& entry);
 void AppendWrite(std::string& out, FamilyIndex family, const table::KeyRange& deleted);
+// From format 6. The entry's value is the patch.
+void AppendPatch(std::string& out, FamilyIndex family, const table::Entry& entry);
+// Makes a put of a value where it lies, by encoding the rest just before `value`, which is the
+// entry's. There must be room for the key and the overhead.
+std::string_view EncodeAround(char* value, FamilyIndex family, const table::Entry& entry);
 // For a large value, which is the pieces end to end, whatever the entry has.
 Task<> AppendWriteGradually(std::string& out, FamilyIndex family, table::Entry entry,
                             std::span<const std::string_view> pieces, const Breather& breathe);
@@ -48,6 +58,8 @@ inline constexpr std::size_t kWritesAtOnce = 16'384;
 [[nodiscard]] std::string_view TakeWrites(std::string_view& rest,
                                           std::size_t count = kWritesAtOnce);
 
+// As EntryOf(write).key, but quicker.
+[[nodiscard]] std::string_view KeyOf(std::string_view write);
 [[nodiscard]] inline table::Entry EntryOf(std::string_view write) { return TakeWrite(write).entry; }
 
 }  // namespace neap::engine

@@ -15,11 +15,13 @@ struct Kitchen {
   AskRecipe ask;
   Errand& errand;
   std::uint64_t made_bytes = 0;
+  std::uint64_t read_bytes = 0;
 };
 
 Task<Result<Bytes>> Read(Kitchen& kitchen, FileId input, Excerpt excerpt) {
   const FileRef file = kitchen.folder.Find(kitchen.db, input);
   if (!file) co_return Fail(ErrorKind::kNotFound, "an input is not here");
+  kitchen.read_bytes += excerpt.size_bytes;
   co_return co_await kitchen.errand.ReadInTurns(excerpt.offset, excerpt.size_bytes,
                                                 [&](std::uint64_t offset, std::size_t size) {
                                                   return file->Read(offset, size, io::Lane::kCold);
@@ -49,15 +51,18 @@ Task<Result<Bytes>> MakeStep(Kitchen& kitchen, std::uint64_t number) {
 
 }  // namespace
 
-Task<Result<>> Cook(io::Runtime& runtime, FileFolder& folder, DbId db, AskRecipe ask,
-                    std::uint64_t size_bytes, FileWriter& writer, Errand& errand) {
+Task<Result<std::uint64_t>> Cook(io::Runtime& runtime, FileFolder& folder, DbId db, AskRecipe ask,
+                                 std::uint64_t size_bytes, FileWriter& writer, Errand& errand) {
   Kitchen kitchen{runtime, folder, db, std::move(ask), errand};
   Result<Bytes> made = co_await MakeStep(kitchen, 0);
   for (std::uint64_t step = 1; made; ++step) {
     const std::uint64_t left_bytes = size_bytes - writer.info().size_bytes;
     if (made->empty() || made->size() > left_bytes) break;
     Rare<"files: a step of a recipe was followed">();
-    if (made->size() == left_bytes) co_return co_await writer.Append(*std::move(made));
+    if (made->size() == left_bytes) {
+      NEAP_CO_TRY(co_await writer.Append(*std::move(made)));
+      break;
+    }
     // The next is read and made while this one is written.
     const Promise<Result<Bytes>> next;
     Scope scope;
@@ -65,7 +70,7 @@ Task<Result<>> Cook(io::Runtime& runtime, FileFolder& folder, DbId db, AskRecipe
     NEAP_CO_TRY(co_await writer.Append(*std::move(made)));
     made = co_await next.Get();
   }
-  co_return {};
+  co_return kitchen.read_bytes;
 }
 
 }  // namespace neap::files

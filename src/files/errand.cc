@@ -26,8 +26,8 @@ Errand::Errand(Errands& errands, const Terms& terms)
       terms_(terms),
       room_(errands.space_.NewReservation()),
       due_(errands.runtime_.Now() + terms.within),
-      work_left_(errands.pace_.EasyTime(Work::kWrite, terms.write_bytes) +
-                 errands.pace_.EasyTime(Work::kRead, terms.read_bytes)),
+      work_left_(errands.pace_.BaseTime(Work::kWrite, terms.write_bytes) +
+                 errands.pace_.BaseTime(Work::kRead, terms.read_bytes)),
       spread_from_(errands.runtime_.Now()) {}
 
 Task<Result<>> Errand::Reserve() {
@@ -64,9 +64,9 @@ void Errand::Hasten(Duration within) {
 }
 
 Duration Errand::TimeToWrite(std::size_t bytes) const {
-  const Duration easy_time = errands_.pace_.EasyTime(Work::kWrite, bytes);
+  const Duration base_time = errands_.pace_.BaseTime(Work::kWrite, bytes);
   return Scale(time_left(),
-               ToSeconds(easy_time) / ToSeconds(std::max(work_left_, easy_time) + 1us));
+               ToSeconds(base_time) / ToSeconds(std::max(work_left_, base_time) + 1us));
 }
 
 Duration Errand::time_left() const {
@@ -81,12 +81,12 @@ bool Errand::paced() const {
 
 std::size_t Errand::piece_bytes() const {
   if (!errands_.pace_.tenants_active()) return kHugePageBytes;
-  return paced() ? errands_.pace_.TurnBytes() : kHurriedPieceBytes;
+  return paced() ? errands_.pace_.TurnBytes(terms_.priority) : kHurriedPieceBytes;
 }
 
 Task<> Errand::TurnToRead(std::size_t bytes) {
   read_bytes_ += bytes;
-  return Turn(errands_.pace_.EasyTime(Work::kRead, bytes));
+  return Turn(errands_.pace_.BaseTime(Work::kRead, bytes));
 }
 
 Task<Result<Bytes>> Errand::ReadInTurns(std::uint64_t offset, std::size_t size, Reader read) {
@@ -114,20 +114,20 @@ Task<Result<>> Errand::TurnToWrite(std::size_t bytes) {
   }
   room_.Set(room_.bytes() - bytes);
   written_bytes_ += bytes;
-  co_await Turn(errands_.pace_.EasyTime(Work::kWrite, bytes));
+  co_await Turn(errands_.pace_.BaseTime(Work::kWrite, bytes));
   co_return {};
 }
 
-Task<> Errand::Turn(Duration easy_time) {
+Task<> Errand::Turn(Duration base_time) {
   ++turns_;
   if (terms_.purpose == Purpose::kJob && terms_.within == 0s) errands_.pace_.OnLateJob();
-  const Duration work = std::max({work_left_, easy_time, Duration(1)});
-  work_left_ = work - easy_time;
-  if (!paced()) co_return;
+  const Duration work = std::max({work_left_, base_time, Duration(1)});
+  work_left_ = work - base_time;
+  if (!paced()) co_return errands_.pace_.OnUnpaced(base_time, terms_.priority);
   const Uptime latest = spread_from_;
-  spread_from_ += Scale(due_ - spread_from_, ToSeconds(easy_time) / ToSeconds(work));
+  spread_from_ += Scale(due_ - spread_from_, ToSeconds(base_time) / ToSeconds(work));
   const Duration gap = spread_from_ - latest;
-  co_await errands_.pace_.Turn(easy_time, latest);
+  co_await errands_.pace_.Turn(base_time, latest, terms_.priority);
   // Time that was lost, to a slow peer say, is made up over all that is left and not in a burst.
   spread_from_ = std::max(spread_from_, errands_.runtime_.Now() + (gap / 2));
 }
@@ -148,7 +148,8 @@ ErrandRef Errands::Begin(const Terms& terms) {
 Duration Errands::backlog() const {
   Duration backlog{};
   for (const Errand& errand : errands_) {
-    if (errand.paced()) backlog += errand.work_left_;
+    if (errand.paced())
+      backlog += Scale(errand.work_left_, 1 / pace_.Speed(errand.terms_.priority));
   }
   return backlog;
 }

@@ -32,6 +32,7 @@ struct Terms {
   std::uint64_t write_bytes = 0;
   std::uint64_t read_bytes = 0;
   DbId db{};
+  Priority priority = Priority::kRoutine;
 };
 
 // How long work may take that nobody is waiting for. The steps of a rewrite, shipping included, add
@@ -81,6 +82,7 @@ class Errand : public internal::Linked {
   void Hurry() { Hasten({}); }
   // Makes it due `within` that time, unless it is due sooner.
   void Hasten(Duration within);
+  void set_priority(Priority priority) { terms_.priority = priority; }
   [[nodiscard]] Duration time_left() const;
   // The share of that which is for writing so many bytes.
   [[nodiscard]] Duration TimeToWrite(std::size_t bytes) const;
@@ -92,7 +94,7 @@ class Errand : public internal::Linked {
   friend class Errands;
 
   [[nodiscard]] bool paced() const;
-  Task<> Turn(Duration easy_time);
+  Task<> Turn(Duration base_time);
 
   Errands& errands_;
   Terms terms_;
@@ -101,7 +103,7 @@ class Errand : public internal::Linked {
   std::uint64_t read_bytes_ = 0;
   std::uint64_t turns_ = 0;
   Uptime due_;
-  Duration work_left_;  // At the easy pace.
+  Duration work_left_;  // At the base pace.
   Uptime spread_from_;  // What is left is spread evenly from here to `due_`.
 };
 
@@ -112,10 +114,10 @@ class Errands {
   Errands(io::Runtime& runtime, io::Disk& disk, std::size_t piece_bytes = kPieceBytes);
 
   [[nodiscard]] ErrandRef Begin(const Terms& terms);
-  // How long the unhurried errands that are under way need at the easy pace. It is zero while no
+  // How long the unhurried errands that are under way need at their pace. It is zero while no
   // tenant is active. Work that could as well be done later should wait until this is short.
   [[nodiscard]] Duration backlog() const;
-  // Whether one more rewrite could start now, and leave time to spare at the easy pace.
+  // Whether one more rewrite could start now, and leave time to spare at the present pace.
   [[nodiscard]] bool has_room() const;
   // What the database's errands have yet to read and write, and its removed files have yet to free.
   [[nodiscard]] std::uint64_t BytesToGo(DbId db) const;

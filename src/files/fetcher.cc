@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "base/pages.h"
 #include "base/rare.h"
 #include "files/cook.h"
 
@@ -22,6 +24,28 @@ constexpr std::size_t kChunksInFlight = 4;
 // network that is slow; but only by steps, in case it is the connection that has died.
 constexpr Duration kFirstPatience = 1s;
 constexpr Duration kLastPatience = 15s;
+
+// Joins chunks for one write, since each write waits for another thread and then for the device.
+// See journal/restore-speed.md.
+class Gathering {
+ public:
+  [[nodiscard]] bool empty() const { return size_bytes_ == 0; }
+  [[nodiscard]] bool full() const { return size_bytes_ >= kChunksInFlight * kChunkBytes; }
+
+  void Add(std::string_view chunk) {
+    if (!pages_) pages_ = AllocatePages(kHugePageBytes);
+    NEAP_CHECK(size_bytes_ + chunk.size() <= kHugePageBytes);
+    size_bytes_ += chunk.copy(pages_.get() + size_bytes_, chunk.size());
+  }
+  Bytes Take() {
+    const std::string_view bytes(pages_.get(), std::exchange(size_bytes_, 0));
+    return {std::exchange(pages_, nullptr), bytes};
+  }
+
+ private:
+  std::shared_ptr<char> pages_;
+  std::size_t size_bytes_ = 0;
+};
 
 }  // namespace
 
@@ -79,6 +103,7 @@ Task<Result<>> Fetcher::Mend(FileRef file, FileInfo info, std::vector<Address> p
   } else if (mending == Mending::kBest && writer.info().size_bytes == info.size_bytes) {
     NEAP_CO_TRY(co_await writer.FinishDamaged());
   }
+  file->set_fetched();
   co_return {};
 }
 
@@ -122,23 +147,25 @@ ReadChunk Fetcher::Request(const Transfer& transfer, std::uint64_t offset,
   ReadChunk request{transfer.supply.db, transfer.info.id, offset};
   request.within = transfer.errand->TimeToWrite(kChunksInFlight * size_bytes);
   request.size_bytes = size_bytes;
+  request.priority = transfer.errand->terms().priority;
   return request;
 }
 
 Task<Result<>> Fetcher::Copy(Transfer& transfer) {
   std::deque<Source> sources;
   for (const Address& peer : transfer.supply.peers) sources.push_back({peer, kFirstPatience});
-  // A backup reads nothing, so its large files would only push primaries' out of the page cache.
+  // A follower reads nothing, so its large files would only push primaries' out of the page cache.
   const io::Lane lane = transfer.kind.large ? io::Lane::kCold : io::Lane::kBulk;
   std::string why = "no other host has it";
   std::vector<Source> refused;
+  std::uint64_t read_here_bytes = 0;
   for (; !sources.empty(); sources.pop_front()) {
     const Source source = sources.front();
     const Semaphore::Permit slot = co_await AwaitSlot(transfer, source.address);
     if (!transfer.writer)
       transfer.writer = std::make_unique<FileWriter>(folder_, transfer.file, transfer.errand, lane);
     if (std::exchange(transfer.supply.try_recipe, false)) {
-      NEAP_CO_TRY(co_await FollowRecipe(transfer, source));
+      NEAP_CO_LET(read_here_bytes, co_await FollowRecipe(transfer, source));
     }
     NEAP_CO_LET(const Result<> pulled, co_await Pull(transfer, source));
     if (!pulled) {
@@ -154,6 +181,8 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
       }
     } else if (transfer.writer->info() == transfer.info) {
       NEAP_CO_TRY(co_await transfer.writer->Finish());
+      if (!transfer.senders.empty() || read_here_bytes < transfer.info.size_bytes / 2)
+        transfer.file->set_fetched();
       co_return {};
     } else {
       Rare<"files: source sent a damaged copy">();
@@ -170,7 +199,7 @@ Task<Result<>> Fetcher::Copy(Transfer& transfer) {
                  folder_.PathOf(transfer.file->db(), transfer.info.id), why);
 }
 
-Task<Result<>> Fetcher::FollowRecipe(Transfer& transfer, Source source) {
+Task<Result<std::uint64_t>> Fetcher::FollowRecipe(Transfer& transfer, Source source) {
   const DbId db = transfer.supply.db;
   const auto ask = [&](std::uint64_t step) {
     return transfer.dialer.Call(source.address, ReadRecipe{db, transfer.info.id, step},
@@ -190,11 +219,12 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
   };
   std::deque<Asked> chunks;
   Scope calls;
+  const bool large_copy = transfer.kind.large && transfer.errand->terms().purpose == Purpose::kCopy;
+  Gathering gathering;
   std::size_t most_bytes = kChunkBytes;  // That the source will send.
   for (std::uint64_t offset = received; received < size_bytes;) {
     while (offset < size_bytes && chunks.size() < kChunksInFlight) {
-      const bool paced = transfer.errand->piece_bytes() < kChunkBytes;
-      const std::size_t bytes = paced ? PacedChunkBytes(folder_.errands().pace()) : kChunkBytes;
+      const std::size_t bytes = ChunkBytes(transfer.errand->piece_bytes());
       const ReadChunk request = Request(transfer, offset, std::min(bytes, most_bytes));
       offset += request.size_bytes;
       calls.Spawn(Fulfil(transfer.supply.read
@@ -215,11 +245,20 @@ Task<Result<Result<>>> Fetcher::Pull(Transfer& transfer, Source source) {
       chunk = Fail(ErrorKind::kDamaged, "its copy has the wrong size");
       Doubt(transfer, source.address);
     }
-    if (!chunk) co_return Result<Result<>>(tl::in_place, Failure(chunk.error()));
+    if (!chunk) {
+      if (!gathering.empty()) NEAP_CO_TRY(co_await transfer.writer->Append(gathering.Take()));
+      co_return Result<Result<>>(tl::in_place, Failure(chunk.error()));
+    }
     if (transfer.senders.empty() || transfer.senders.back() != source.address) {
       transfer.senders.push_back(source.address);
     }
     received += chunk->size();
+    const bool gathers = large_copy && !folder_.errands().pace().tenants_active();
+    if (gathers || !gathering.empty()) {
+      gathering.Add(chunk->view());
+      if (gathers && !gathering.full() && received < size_bytes) continue;
+      chunk = gathering.Take();
+    }
     NEAP_CO_TRY(co_await transfer.writer->Append(std::move(*chunk)));
   }
   co_return Result<Result<>>(tl::in_place);

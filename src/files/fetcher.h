@@ -17,6 +17,7 @@ inline constexpr std::size_t kChunkBytes = 256 * kKiB;
 struct ReadChunk {
   static constexpr rpc::Type kType = 20;
   static constexpr bool kAdvisory = true;
+  static constexpr std::size_t kFieldsInV5 = 5;
   using Reply = Bytes;
 
   DbId db{};
@@ -25,11 +26,12 @@ struct ReadChunk {
   // How long the reply may wait for its turn. If it may wait at all, it may also be shorter.
   Duration within{};
   std::uint64_t size_bytes = kChunkBytes;
+  Priority priority = Priority::kRoutine;
 };
 
-// Sending costs the loop more than writing does, so a paced chunk is less than a piece.
-[[nodiscard]] inline std::size_t PacedChunkBytes(const Pace& pace) {
-  return std::min(pace.TurnBytes() / 2, kChunkBytes);
+// Sending costs the loop more than writing does, so a chunk is less than a piece.
+[[nodiscard]] inline std::size_t ChunkBytes(std::size_t piece_bytes) {
+  return std::min(piece_bytes / 2, kChunkBytes);
 }
 
 // What the other side sent did not match `info`, so it should verify its copy.
@@ -119,7 +121,7 @@ class Fetcher {
   Task<> AwaitOthers(const StoredFile& file, const Errand& errand);
   Task<Result<Bytes>> ReadFrom(Address peer, ReadRemains request, Duration patience);
   Task<Result<>> Copy(Transfer& transfer);
-  Task<Result<>> FollowRecipe(Transfer& transfer, Source source);
+  Task<Result<std::uint64_t>> FollowRecipe(Transfer& transfer, Source source);
   // The outer error is this host's, and the inner the source's.
   Task<Result<Result<>>> Pull(Transfer& transfer, Source source);
   Task<Semaphore::Permit> AwaitSlot(const Transfer& transfer, Address source);

@@ -12,6 +12,7 @@ namespace {
 // A file is closed once it has gone unread for between one and two of these.
 constexpr Duration kIdleLimit = 5s;
 
+constexpr std::size_t kLinksAtOnce = 16;
 constexpr std::size_t kRemovalsAtOnce = 2;
 // A slow disk would otherwise keep old files for ever longer, and the deleted data in them.
 constexpr std::size_t kOverdueRemovalsAtOnce = 16;
@@ -20,7 +21,7 @@ constexpr Duration kLongestRemovalWait = 250ms;
 // Nobody waits for a removal as they wait for a new file, so it waits for that one's folder sync.
 constexpr Duration kRemovalSyncDelay = 20ms;
 
-// Files that somebody waits for are due within this many times what the easy pace needs.
+// Files that somebody waits for are due within this many times what the base pace needs.
 constexpr int kAwaitedSlack = 2;
 constexpr Duration kAwaitedPause = 1s;
 
@@ -206,8 +207,8 @@ void FileFolder::Hasten(DbId db, Duration within) {
 Task<> FileFolder::WaitRemoved(DbId db) {
   Shredder& shredder = errands_.shredder();
   while (removals_.contains(db)) {
-    const Duration easy_time = errands_.pace().EasyTime(Work::kFree, shredder.BytesToGo(db));
-    shredder.Hasten(db, kAwaitedPause + (kAwaitedSlack * easy_time));
+    const Duration base_time = errands_.pace().BaseTime(Work::kFree, shredder.BytesToGo(db));
+    shredder.Hasten(db, kAwaitedPause + (kAwaitedSlack * base_time));
     co_await io::WaitAtMost(runtime_, kAwaitedPause, removed_);
   }
 }
@@ -279,6 +280,38 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
   co_return {};
 }
 
+Task<std::vector<FileRef>> FileFolder::Link(std::vector<FileRef> sources, DbId into,
+                                            Instant floor) {
+  // A second try at a name would fail, and its caller then copy the file.
+  while (!linking_.insert(into).second) co_await linked_.Wait();
+  const Promise<std::vector<FileRef>> outcome;
+  scope_.Spawn(LinkAll(std::move(sources), into, floor, outcome));
+  co_return co_await outcome.Get();
+}
+
+Task<> FileFolder::LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+                           Promise<std::vector<FileRef>> outcome) {
+  std::vector<FileRef> targets(sources.size());
+  std::vector<std::size_t> named;
+  std::ignore =
+      co_await ForEach(sources.size(), kLinksAtOnce, [&](std::size_t i) -> Task<Result<>> {
+        const FileId id = sources[i]->id_;
+        targets[i] = co_await Claim(into, id, floor);
+        if (targets[i]->state_ != StoredFile::State::kAbsent) co_return {};
+        ++targets[i]->copies_;
+        if (co_await disk_.Link(PathOf(sources[i]->db_, id), PathOf(into, id))) named.push_back(i);
+        co_return {};
+      });
+  if (!named.empty() && co_await Sync()) {
+    for (const std::size_t i : named) MarkSound(*targets[i], sources[i]->size_bytes_);
+  }
+  std::erase_if(targets,
+                [](const FileRef& file) { return file->state_ != StoredFile::State::kSound; });
+  outcome.Set(std::move(targets));
+  linking_.erase(into);
+  linked_.NotifyAll();
+}
+
 void FileFolder::MarkSound(StoredFile& file, std::uint64_t size_bytes) {
   file.size_bytes_ = size_bytes;
   file.state_ = StoredFile::State::kSound;
@@ -336,8 +369,10 @@ void FileFolder::Close(StoredFile& file) {
 }
 
 void FileFolder::CloseIdle() {
-  while (!open_.empty() && !open_.front().read_lately_) Close(open_.front());
-  for (StoredFile& file : open_) file.read_lately_ = false;
+  for (auto next = open_.begin(); next != open_.end();) {
+    StoredFile& file = *next++;
+    if (!std::exchange(file.read_lately_, false)) Close(file);
+  }
   if (!open_.empty()) close_idle_.Set(kIdleLimit, [this] { CloseIdle(); });
 }
 

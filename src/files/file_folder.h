@@ -74,6 +74,9 @@ class FileFolder {
   // Every draft ends here, named or not. The folder may be gone.
   static void Drop(std::shared_ptr<Draft> draft);
 
+  // See FileStore::Link.
+  Task<std::vector<FileRef>> Link(std::vector<FileRef> sources, DbId into, Instant floor);
+
   Task<Result<std::shared_ptr<io::File>>> Descriptor(StoredFile& file);
   void Touch(StoredFile& file);
   void Close(StoredFile& file);
@@ -92,6 +95,8 @@ class FileFolder {
   Task<Result<>> Shield(std::shared_ptr<Draft> draft, Task<Result<>> work);
   Task<Result<>> CreateDraft(Draft& draft);
   Task<Result<>> NameDraft(Draft& draft, std::uint64_t size_bytes);
+  Task<> LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+                 Promise<std::vector<FileRef>> outcome);
   Task<Result<>> Sync();
   Task<> TellDamage(DbId db, FileId id);
 
@@ -117,6 +122,9 @@ class FileFolder {
   std::map<DbId, std::size_t> removals_;  // How many are under way.
   Semaphore removing_;
   Signal removed_;
+
+  std::set<DbId> linking_;  // The databases that are being given names.
+  Signal linked_;
 
   Semaphore syncing_{1};
   std::uint64_t syncs_begun_ = 0;

@@ -79,17 +79,22 @@ Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
   std::size_t size_bytes = std::min<std::uint64_t>(request.size_bytes, kChunkBytes);
   if (request.within > Duration::zero() && pace.tenants_active()) {
     const std::size_t asked_bytes = std::max<std::size_t>(size_bytes, 1);
-    size_bytes = std::min(size_bytes, PacedChunkBytes(pace));
+    const Priority priority = std::min(request.priority, Priority::kRepair);
+    size_bytes = std::min(size_bytes, ChunkBytes(pace.TurnBytes(priority)));
+    // A small file must not cost the turn of a whole chunk.
+    if (const FileRef file = Find(request.db, request.file))
+      size_bytes =
+          std::min(size_bytes, file->size_bytes() - std::min(request.offset, file->size_bytes()));
     const Duration wait = Scale(std::min<Duration>(request.within, 1min),
                                 static_cast<double>(size_bytes) / static_cast<double>(asked_bytes));
-    co_await pace.Turn(pace.EasyTime(Work::kSend, size_bytes), runtime_.Now() + wait);
+    co_await pace.Turn(pace.BaseTime(Work::kSend, size_bytes), runtime_.Now() + wait, priority);
   }
   const FileRef file = Find(request.db, request.file);
   if (!file) co_return Fail(ErrorKind::kNotFound, "it has no sound copy");
   if (file->size_bytes() > kLargestWarmBytes) {
     co_return co_await file->Read(request.offset, size_bytes, io::Lane::kCold);
   }
-  // Backups fetch a file just after it is written, and a copy costs less than waking a thread.
+  // Followers fetch a file just after it is written, and a copy costs less than waking a thread.
   if (file->size_bytes() - std::min(request.offset, file->size_bytes()) >= size_bytes) {
     if (std::optional<Bytes> chunk = file->ReadCached(request.offset, size_bytes)) co_return *chunk;
   }
@@ -135,6 +140,17 @@ Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply
   }
   NEAP_CO_TRY(fetched);
   co_return file;
+}
+
+Task<std::vector<FileRef>> FileStore::Link(DbId from, std::vector<FileInfo> files, DbId into,
+                                           Instant floor) {
+  std::vector<FileRef> sources;
+  for (const FileInfo& info : files) {
+    FileRef source = Find(from, info.id);
+    if (source && source->size_bytes() == info.size_bytes) sources.push_back(std::move(source));
+  }
+  if (sources.empty()) co_return sources;
+  co_return co_await folder_.Link(std::move(sources), into, floor);
 }
 
 Task<Result<FileRef>> FileStore::Mend(DbId db, FileInfo info, std::vector<Address> peers,

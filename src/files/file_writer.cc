@@ -30,7 +30,8 @@ Task<Result<>> FileWriter::Append(Bytes bytes) {
     if (errand_->terms().purpose == Purpose::kJob) draft_->file->passage_.Set(size_bytes_);
     NEAP_CO_LET(Appender* const output, co_await Output());
     const Pace& pace = folder_.errands().pace();
-    const std::size_t polite_bytes = std::max(Appender::kMostWriteBytes, pace.TurnBytes());
+    const std::size_t polite_bytes =
+        std::max(Appender::kMostWriteBytes, pace.TurnBytes(errand_->terms().priority));
     NEAP_CO_TRY(co_await output->Append(bytes.Share(piece),
                                         pace.tenants_active() ? polite_bytes : kHugePageBytes));
   }
@@ -42,6 +43,7 @@ Task<Result<WrittenFile>> FileWriter::Finish() {
   NEAP_CO_TRY(co_await output->Finish());
   NEAP_CO_TRY(co_await folder_.Name(draft_, size_bytes_));
   draft_->file->terms_ = errand_->terms();
+  draft_->file->made_at_ = folder_.runtime().Now();
   if (errand_->time_left() == Duration::zero()) draft_->file->terms_.within = {};
   co_return WrittenFile{draft_->file, info()};
 }

@@ -9,9 +9,26 @@
 namespace neap::files {
 namespace {
 
-// By Work. A rewrite reads, writes and frees each byte, which comes to 19 MB a second: over twice
-// what a host of 5 TB needs for a week's interval.
-constexpr std::array kEasyBytesPerSecond = {96e6, 32e6, 48e6, 100e6};
+// The base pace. A host starts at it, and finds its own within seconds.
+constexpr double kBaseCostPerSecond = 96e6;
+// Of a byte, by Work.
+constexpr std::array kCosts = {1, 3, 2, 1};
+
+// A catch-up takes twice the average load, and rests take a little of the time.
+constexpr double kPeakRewriteLoad = 2.5;
+
+// The last of so many windows is a rest, to see what tenants get without the work. Windows go by
+// the time of day, so that a host's peers rest with it. The number is prime, or rests could keep
+// meeting something that happens every second.
+constexpr std::int64_t kWindowsPerRest = 11;
+constexpr double kRestingSpeed = 1.0 / 16;
+// Pieces that were under way as a rest began have ended by then.
+constexpr Duration kSettling = 10ms;
+// A turn that is taken this late, as after a busy turn of the loop, does not put off the next.
+constexpr Duration kTurnSlack = 1ms;
+
+// Writes that go one at a time, with rests, can't be counted on for more. See files/single_file.h.
+constexpr double kFastestInSingleFile = 4;
 
 constexpr Duration kTenantsExpected = 1s;
 // Long enough for the edits that come between one batch of late jobs and the next.
@@ -34,22 +51,35 @@ constexpr Duration kLongestOverdraft = 2s;
 
 }  // namespace
 
-std::size_t Pace::TurnBytes() const {
-  if (runtime_.Now() < shared_until_) return piece_bytes_;
+std::size_t Pace::TurnBytes(Priority priority) const {
+  const std::size_t pieces = std::size_t{1} << static_cast<int>(priority);
+  if (runtime_.Now() < shared_until_) return pieces * piece_bytes_;
   const auto bytes = static_cast<std::size_t>(
       RecentBytes(runtime_.Now()) * ToSeconds(kPieceOfWrites) / ToSeconds(kWritesRemembered));
   return piece_bytes_ *
-         std::clamp<std::size_t>(std::bit_floor(bytes / piece_bytes_), 1, kMostPieceGrowth);
+         std::clamp<std::size_t>(std::bit_floor(bytes / piece_bytes_), pieces, kMostPieceGrowth);
 }
 
-Duration Pace::EasyTime(Work work, std::uint64_t bytes) const {
+Duration Pace::BaseTime(Work work, std::uint64_t bytes) const {
   const double pieces = static_cast<double>(bytes) / static_cast<double>(piece_bytes_);
-  return Scale(1s, pieces * kPieceBytes / kEasyBytesPerSecond.at(static_cast<std::size_t>(work)));
+  return Scale(
+      1s, pieces * kPieceBytes * kCosts.at(static_cast<std::size_t>(work)) / kBaseCostPerSecond);
+}
+
+double Pace::Speed(Priority priority) const {
+  return std::max(rule_.speed(priority), priority == Priority::kRoutine ? needed_speed_ : 0);
+}
+
+void Pace::set_rewrite_load(double bytes_per_s) {
+  const auto bytes = static_cast<std::uint64_t>(kPeakRewriteLoad * bytes_per_s);
+  needed_speed_ = 0;
+  for (const Work work : {Work::kRead, Work::kWrite, Work::kFree})
+    needed_speed_ += ToSeconds(BaseTime(work, bytes));
 }
 
 // Its place in line, until it has had its turn or is cancelled.
 struct Pace::Waiter : internal::Linked {
-  explicit Waiter(Pace& pace) : line(pace.waiters_) { line.push_back(*this); }
+  explicit Waiter(Line& its) : line(its.waiters) { line.push_back(*this); }
   Waiter(const Waiter&) = delete;
   Waiter& operator=(const Waiter&) = delete;
   ~Waiter() {
@@ -79,24 +109,51 @@ double Pace::RecentBytes(Uptime now) const {
   return recent_bytes_ * std::exp(-ToSeconds(now - last_write_) / ToSeconds(kWritesRemembered));
 }
 
-Task<> Pace::Turn(Duration easy_time, Uptime latest) {
+Duration Pace::AdvanceWindow() {
+  const Duration time = runtime_.WallTime().time_since_epoch();
+  if (const std::int64_t window = time / PaceRule::kWindow; window != window_) {
+    rule_.EndWindow(resting_);
+    window_ = window;
+    resting_ = window % kWindowsPerRest == 0 && rule_.watching();
+  }
+  return std::chrono::abs(time % PaceRule::kWindow);
+}
+
+void Pace::OnWait(Wait wait, Duration taken) {
+  if (!tenants_active()) return;  // The work is going flat out.
+  const Duration passed = AdvanceWindow();
+  if (!resting_ || passed > kSettling) rule_.OnWait(wait, taken);
+}
+
+Task<> Pace::Turn(Duration base_time, Uptime latest, Priority priority) {
+  Line& line = lines_.at(static_cast<std::size_t>(priority));
   Uptime now = runtime_.Now();
   latest = std::min(latest, now + kLongestWait);
-  for (Waiter waiter(*this);; now = runtime_.Now()) {
-    const Uptime turn = std::min({latest, active_until_, waiter.first() ? next_turn_ : latest});
+  for (Waiter waiter(line);; now = runtime_.Now()) {
+    const Uptime turn = std::min({latest, active_until_, waiter.first() ? line.next_turn : latest});
     if (turn <= now) break;
     co_await io::WaitAtMost(runtime_, turn - now, waiter.moved_up);
   }
+  const Duration window_left = PaceRule::kWindow - AdvanceWindow();
+  rule_.OnWork(priority, base_time);
+  if (priority != Priority::kRoutine && Speed(priority) > kFastestInSingleFile && !resting_)
+    pressed_until_ = std::max(pressed_until_, now + window_left);
   const auto owed_bytes = static_cast<std::uint64_t>(kWritesPerTenantByte * RecentBytes(now));
-  const double speed =
-      1 + (ToSeconds(EasyTime(Work::kWrite, owed_bytes)) / ToSeconds(kWritesRemembered));
-  const Duration time = Scale(easy_time, 1 / speed);
-  next_turn_ = std::min(std::max(next_turn_, now) + time, now + kLongestWait);
-  earned_at_ = std::min(std::max(earned_at_, now) + time, now + kLongestOverdraft);
+  const double owed = ToSeconds(BaseTime(Work::kWrite, owed_bytes)) / ToSeconds(kWritesRemembered);
+  Duration time = Scale(base_time, 1 / (Speed(priority) + owed));
+  line.earned_at = std::min(std::max(line.earned_at, now) + time, now + kLongestOverdraft);
+  if (resting_)
+    time = std::max(time, std::min(Scale(base_time, 1 / (kRestingSpeed + owed)), window_left));
+  line.next_turn = std::min(std::max(line.next_turn, now - kTurnSlack) + time, now + kLongestWait);
+}
+
+void Pace::OnUnpaced(Duration base_time, Priority priority) {
+  AdvanceWindow();
+  rule_.OnWork(priority, base_time);
 }
 
 bool Pace::overdrawn() const {
-  return tenants_active() && earned_at_ - runtime_.Now() > kOverdraft;
+  return tenants_active() && lines_.front().earned_at - runtime_.Now() > kOverdraft;
 }
 
 }  // namespace neap::files

@@ -1,13 +1,16 @@
 // files/pace.h: when the next piece of background work may go.
 //
-// While tenants are active, all unhurried work shares one easy pace, and takes its turns in the
-// order that it asked. A piece that would be late goes at once, so the pace rises only as far as
-// due times need. With no tenants, nothing waits.
+// While tenants are active, the unhurried work of each priority shares one pace, which
+// files/pace_rule.h sets, and takes its turns in the order that it asked. A piece that would be
+// late goes at once, so the pace is never lower than due times need. With no tenants, nothing
+// waits.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/ids.h"
+#include "files/pace_rule.h"
 #include "io/runtime.h"
 
 namespace neap::files {
@@ -24,14 +27,20 @@ class Pace {
       : runtime_(runtime), piece_bytes_(piece_bytes) {}
 
   [[nodiscard]] std::size_t piece_bytes() const { return piece_bytes_; }
-  // One piece, or several while a tenant with no neighbours writes very fast.
-  [[nodiscard]] std::size_t TurnBytes() const;
-  // How long so much work takes at the easy pace.
-  [[nodiscard]] Duration EasyTime(Work work, std::uint64_t bytes) const;
+  // One piece. It is several for a higher priority, or while a lone tenant writes very fast.
+  [[nodiscard]] std::size_t TurnBytes(Priority priority) const;
+  // How long so much work takes at the base pace, with which a host starts.
+  [[nodiscard]] Duration BaseTime(Work work, std::uint64_t bytes) const;
+  // As a multiple of the base pace.
+  [[nodiscard]] double Speed(Priority priority) const;
+  // What the folder's replicas must rewrite in each second, on average, to keep their deadlines.
+  void set_rewrite_load(double bytes_per_s);
 
   // A tenant made a request here, or had `written_bytes` logged here.
   void OnTenant(std::uint64_t written_bytes = 0, DbId db = {});
   [[nodiscard]] bool tenants_active() const { return runtime_.Now() < active_until_; }
+  // Tenants have waited that long for something.
+  void OnWait(Wait wait, Duration taken);
 
   // A job or an edit that is behind its deadline did some work. The disk is not spared for a while.
   void OnLateJob();
@@ -39,17 +48,26 @@ class Pace {
     return tenants_active() && runtime_.Now() >= pressed_until_;
   }
 
-  // Whether due times have lately driven the work past the easy pace. Small jobs can do that with
+  // Whether due times have lately driven routine work past its pace. Small jobs can do that with
   // no backlog to show for it.
   [[nodiscard]] bool overdrawn() const;
 
-  // Waits for the turn of a piece that takes `easy_time`, but not past `latest`.
-  Task<> Turn(Duration easy_time, Uptime latest);
+  // Waits for the turn of a piece that takes `base_time`, but not past `latest`.
+  Task<> Turn(Duration base_time, Uptime latest, Priority priority = Priority::kRoutine);
+  // A piece went without a turn.
+  void OnUnpaced(Duration base_time, Priority priority);
 
  private:
   struct Waiter;
+  struct Line {
+    Uptime next_turn;
+    Uptime earned_at;  // When the turns so far would have ended at its pace.
+    internal::LinkedList<internal::Linked> waiters;
+  };
 
   [[nodiscard]] double RecentBytes(Uptime now) const;
+  // Returns how much of the present window has passed.
+  Duration AdvanceWindow();
 
   io::Runtime& runtime_;
   std::size_t piece_bytes_;
@@ -57,11 +75,13 @@ class Pace {
   Uptime pressed_until_;
   DbId last_tenant_{};
   Uptime shared_until_;
-  Uptime next_turn_;
-  Uptime earned_at_;         // When the turns so far would have ended at the easy pace.
   double recent_bytes_ = 0;  // Of tenants' writes, fading with age, as of the last.
   Uptime last_write_;
-  internal::LinkedList<internal::Linked> waiters_;
+  double needed_speed_ = 0;
+  PaceRule rule_;
+  std::int64_t window_ = 0;
+  bool resting_ = false;
+  std::array<Line, kPriorities> lines_;
 };
 
 }  // namespace neap::files

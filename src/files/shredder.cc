@@ -94,10 +94,10 @@ Task<Result<>> Shredder::Step(Doomed& doomed) {
     if (pace_.tenants_active()) doomed.file = (co_await disk_.Edit(doomed.path)).value_or(nullptr);
     co_return co_await Unlink(doomed);
   }
-  std::uint64_t bytes = kPiecesPerCut * pace_.piece_bytes();
-  const Duration easy_time = pace_.EasyTime(Work::kFree, bytes);
-  const Duration gap = space_.low() ? Duration::zero() : LongestGap(easy_time);
-  co_await pace_.Turn(easy_time, last_cut_ + gap);
+  std::uint64_t bytes = kPiecesPerCut * pace_.TurnBytes(Priority::kRoutine);
+  const Duration base_time = pace_.BaseTime(Work::kFree, bytes);
+  const Duration gap = space_.low() ? Duration::zero() : LongestGap(base_time);
+  co_await pace_.Turn(base_time, last_cut_ + gap);
   last_cut_ = runtime_.Now();
   bytes *= std::clamp<std::int64_t>(kLeastGap / (gap + 1us), 1, kMostCutsAtOnce);
   doomed.size_bytes = co_await doomed.file->Cut(pace_.tenants_active() ? bytes : UINT64_MAX);
@@ -110,15 +110,15 @@ Task<Result<>> Shredder::Step(Doomed& doomed) {
 }
 
 // The longest time between cuts that has every file gone when it is due.
-Duration Shredder::LongestGap(Duration easy_time) const {
+Duration Shredder::LongestGap(Duration base_time) const {
   const Uptime now = runtime_.Now();
   double slowest = std::numeric_limits<double>::max();
-  Duration work = easy_time;
+  Duration work = base_time;
   for (const Doomed& doomed : queue_) {
-    work += pace_.EasyTime(Work::kFree, doomed.size_bytes);
+    work += pace_.BaseTime(Work::kFree, doomed.size_bytes);
     slowest = std::min(slowest, ToSeconds(doomed.due - now) / ToSeconds(work));
   }
-  return Scale(easy_time, std::max(slowest, 0.0));
+  return Scale(base_time, std::max(slowest, 0.0));
 }
 
 Task<Result<>> Shredder::SyncFolderOf(std::string path) {

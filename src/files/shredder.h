@@ -51,7 +51,7 @@ class Shredder {
   Task<> Rush(std::list<Doomed>::iterator doomed);
   Task<Result<>> Unlink(Doomed& doomed);
   Task<Result<>> Step(Doomed& doomed);
-  [[nodiscard]] Duration LongestGap(Duration easy_time) const;
+  [[nodiscard]] Duration LongestGap(Duration base_time) const;
   Task<Result<>> SyncFolderOf(std::string path);
 
   io::Runtime& runtime_;

@@ -65,7 +65,10 @@ Task<Result<Bytes>> StoredFile::Read(std::uint64_t offset, std::size_t size, io:
   }
   Result<Bytes> bytes = Fail(ErrorKind::kNotFound, "it is missing");
   if (unopened()) bytes = Failure(descriptor.error());
+  const Uptime began = folder_->runtime().Now();
   if (descriptor) bytes = co_await (*descriptor)->Read(offset, size, lane);
+  if (lane == io::Lane::kRead)
+    folder_->errands().pace().OnWait(Wait::kRead, folder_->runtime().Now() - began);
   if (descriptor && !bytes && insistent_) co_return co_await ReadSectors(*descriptor, offset, size);
   if (bytes && bytes->size() == size) co_return bytes;
 

@@ -1,6 +1,7 @@
 // files/stored_file.h: one immutable file of a FileStore.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -43,6 +44,11 @@ class StoredFile : public internal::Linked {
   [[nodiscard]] std::optional<Bytes> Glance(std::uint64_t offset, std::size_t size) const {
     return descriptor_ ? descriptor_->ReadCached(offset, size) : std::nullopt;
   }
+  // For such a thread to read later. Null unless the file is open, which it then stays for a while.
+  [[nodiscard]] std::shared_ptr<io::File> Lend() {
+    std::atomic_ref(read_lately_).store(true, std::memory_order_relaxed);
+    return descriptor_;
+  }
 
   // Says that nothing deleted before this time is in the file. See FileStore::Floor.
   void set_floor(std::optional<Instant> floor);
@@ -61,6 +67,9 @@ class StoredFile : public internal::Linked {
   void set_ruined() { ruined_ = true; }
   // Of the errand that wrote it, as they were by the end. Other replicas fetch it on like terms.
   [[nodiscard]] const Terms& terms() const { return terms_; }
+  // When this host made it of its own data. Absent if it was found on the disk, or fetched.
+  [[nodiscard]] std::optional<Uptime> made_at() const { return made_at_; }
+  void set_fetched() { made_at_.reset(); }
 
  private:
   friend class FileFolder;
@@ -84,6 +93,7 @@ class StoredFile : public internal::Linked {
   std::optional<Instant> floor_;
   Space::Share passage_;
   Terms terms_;
+  std::optional<Uptime> made_at_;
   Duration free_within_{};
   Uptime mend_after_{};                   // See FileStore::Mend.
   std::weak_ptr<StoredFile> ref_;         // Expired while the file is being removed.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "archive/lag.h"
 #include "catalog/load.h"
 #include "catalog/records.h"
 #include "clock/leap.h"
@@ -19,6 +20,7 @@
 #include "purge/places.h"
 #include "redis/server.h"
 #include "replication/counters.h"
+#include "replication/image.h"
 #include "replication/messages.h"
 #include "rpc/channel.h"
 #include "tenancy/shortage.h"
@@ -35,8 +37,8 @@ struct FolderReport {
 };
 
 struct HostReport {
-  static constexpr std::size_t kFieldsInV5 = 34;
   static constexpr bool kAdvisory = true;
+  static constexpr std::size_t kFieldsInV5 = 34;
 
   NodeName name;
   std::string version;
@@ -72,7 +74,10 @@ struct HostReport {
   std::vector<std::string> missing_folders;  // Their ids.
   bool has_unread_folder = false;            // So it may have replicas that it does not report.
   bool frozen = false;  // It saw etcd replaced, and changes nothing there until a rebuild ends.
-  std::uint64_t strays = 0;     // Its replicas of databases that the catalog lacks.
+  std::uint64_t strays = 0;  // Its replicas of databases that the catalog lacks.
+  // The `cache` that would hold the indexes of the files that it reads. Zero if it has as much.
+  std::uint64_t wanted_cache_bytes = 0;
+  archive::Lag archive;
   bool files_replaced = false;  // In one of its folders. See files_folder.h.
 };
 
@@ -112,7 +117,7 @@ struct DescribeLoad {
   using Reply = LoadReport;
 };
 
-enum class Role : std::uint8_t { kNone, kBackup, kPrimary };
+enum class Role : std::uint8_t { kNone, kFollower, kPrimary };
 
 struct ReplicaReport {
   static constexpr std::size_t kFieldsInV3 = 23;
@@ -148,7 +153,9 @@ struct ReplicaReport {
   std::optional<Instant> unstepped_time;
   // Its times go by one clock, and it can't tell whether that has been set back. From format 4.
   bool unchecked = false;
-  std::vector<clock::Leap> leaps;  // Of the only machine's clock. From format 5.
+  std::vector<clock::Leap> leaps;   // Of the only machine's clock. From format 5.
+  std::optional<SlotSet> slots;     // A partition's, by its manifest.
+  std::uint64_t foreign_bytes = 0;  // About so many of `bytes` are other partitions' keys.
   // Its host has yet to tell the catalog of its folders, so it may have left one behind.
   bool folders_untold = false;
 
@@ -303,26 +310,16 @@ struct Salvage {
   std::vector<FileId> files;
 };
 
-// One moment of a database, all of it in files.
-struct Image {
-  static constexpr std::size_t kFieldsInV1 = 2;
-  static constexpr std::size_t kFieldsInV2 = 2;
+using replication::Image;
 
-  engine::Manifest manifest;
-  Instant time{};
-  std::optional<clock::Mark> clock;  // The one that its times go by, if no other has checked it.
-
-  [[nodiscard]] Instant TimeOfDay() const { return manifest.schedule.setback.TimeOfDay(time); }
-};
-
-// To the primary. The files stay until the channel closes or falls idle: see host/loans.h.
+// To the primary. The files stay until the channel closes or falls idle: see host/copies/loans.h.
 struct Export {
   static constexpr rpc::Type kType = 57;
   using Reply = Image;
   DbId id{};
 };
 
-// These two are sent on the channel of an Export. See host/sealing.h.
+// These two are sent on the channel of an Export. See host/copies/sealing.h.
 struct Borrow {
   static constexpr rpc::Type kType = 69;
   struct Wanted {

@@ -11,7 +11,7 @@ namespace neap::host {
 
 struct Descriptors {
   std::size_t tenants = SIZE_MAX;  // Their connections.
-  std::size_t runs = 512;          // Files that are kept open for reading.
+  std::size_t runs = 512;          // Files that are kept open for reading. Each may take two.
 };
 
 // For runs, the log, files on their way in or out, peers, workers, etcd and /metrics.
@@ -21,7 +21,11 @@ inline constexpr std::uint64_t kDescriptorsOfItsOwn = 4096;
   constexpr Descriptors kAmple;
   if (!limit) return kAmple;
   const std::uint64_t own = std::min(kDescriptorsOfItsOwn, *limit / 2);
-  return {.tenants = *limit - own, .runs = std::min(kAmple.runs, own / 4)};
+  // A host may lead tens of thousands of runs. They get a quarter of what a high limit has to
+  // spare.
+  const std::uint64_t more_runs = (*limit - std::min(*limit, 8 * kDescriptorsOfItsOwn)) / 8;
+  return {.tenants = *limit - own - (2 * more_runs),
+          .runs = std::min(kAmple.runs, own / 8) + more_runs};
 }
 
 }  // namespace neap::host

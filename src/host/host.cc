@@ -4,20 +4,26 @@
 
 #include <algorithm>
 
+#include "archive/archivist.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/rare.h"
 #include "base/version.h"
 #include "catalog/old_format.h"
-#include "host/better_copy.h"
+#include "catalog/splits.h"
+#include "feed/importer.h"
+#include "host/copies/image_clock.h"
+#include "host/copies/images.h"
+#include "host/custody/better_copy.h"
 #include "host/descriptors.h"
-#include "host/figures.h"
-#include "host/image_clock.h"
-#include "host/images.h"
-#include "host/leaps.h"
-#include "host/missed_deadlines.h"
+#include "host/finding/leaps.h"
+#include "host/health/cpu_meter.h"
+#include "host/health/stranding.h"
 #include "host/old_only_replicas.h"
-#include "host/stranding.h"
+#include "host/reports/figures.h"
+#include "host/reports/missed_deadlines.h"
+#include "host/reports/usage_archive.h"
+#include "host/routing/stored_bytes.h"
 #include "io/patience.h"
 #include "replication/handover_flush.h"
 #include "replication/timing.h"
@@ -37,6 +43,7 @@ constexpr int kCommitsPerHandOver = 10;
 // By then every host that forwards to this one has heard that it is leaving.
 constexpr Duration kLeastNotice = (replication::kTicksPerPing + 1) * replication::kTick;
 constexpr Duration kLongestScrubPause = 10s;
+constexpr Duration kRewriteLoadPause = 1min;
 
 // Each folder has an equal part of the memory and the descriptors.
 std::size_t MemoryForEach(const Options& options, std::size_t folders) {
@@ -62,6 +69,11 @@ Task<T> OnceStalled(const replication::Context& folder) {
   co_return T{};
 }
 
+Task<Instant> Consulted(CommonTime& time) {
+  co_await time.Consult({});
+  co_return time.Now();
+}
+
 // For records of numbers, and of such records.
 template <class T>
 void AddTo(T& sum, const T& more) {
@@ -72,6 +84,13 @@ void AddTo(T& sum, const T& more) {
       (AddTo(boost::pfr::get<kField>(sum), boost::pfr::get<kField>(more)), ...);
     }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
   }
+}
+
+// The loop is busy while it has their reads confirmed, and a desk that it displaced during a visit
+// would hold up all the others.
+std::size_t MostDesks(const Options& options) {
+  if (options.cores <= 1) return 0;
+  return options.reads_by_lease || options.restless ? options.cores : options.cores - 1;
 }
 
 }  // namespace
@@ -116,13 +135,22 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
            .memory_bytes = kReplicasPerPrimary * options_.memory_bytes / 2}),
       office_(replicas_),
       router_(replicas_, shares_, call_backs_),
+      archivist_(std::make_unique<archive::Archivist>(
+          replicas_, archive::Archivist::Hooks{options_.open_store, ImageOf,
+                                               [this] { return Consulted(common_time_); }})),
+      importers_(std::make_unique<feed::Importers>(replicas_, shares_)),
       peers_(runtime, handlers_),
-      tenants_(runtime, router_, shares_,
-               {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants,
-                .max_desks = options_.cores > 1 ? options_.cores : 0,
-                .restless = options_.restless}) {
+      tenants_(
+          runtime, router_, shares_,
+          {.descriptors = ShareOutDescriptors(options_.open_file_limit).tenants,
+           .max_desks = MostDesks(options_),
+           .restless = options_.restless,
+           // So many bits are exact in any client's numbers.
+           .ids_after =
+               Checksum(options_.self.name, runtime.WallTime().time_since_epoch() / 1us) >> 12}) {
   for (Volume& volume : volumes_.all()) {
     engine::Counters& counters = volume.engines.counters;
+    volume.engines.on_job = [this](DbId db, std::uint64_t bytes) { usage_.NoteJob(db, bytes); };
     volume.engines.mend = [this](DbId db) { office_.MendSoon(db); };
     volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
                                                   schedule::Rewrite rewrite) {
@@ -137,6 +165,8 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
     };
   }
 }
+
+Host::~Host() = default;
 
 Task<Result<>> Host::Run() {
   NEAP_CO_TRY(co_await volumes_.Open(replicas_));
@@ -183,7 +213,12 @@ Task<Result<>> Host::Serve() {
   scope_.Spawn(FollowDirectory());
   scope_.Spawn(directory_copy_.Keep());
   wardens_.Start();
+  usage_.Start(handlers_);
+  scope_.Spawn(
+      ArchiveUsageForEver(runtime_, usage_.sheets(), [this] { return archivist_->OpenVault(); }));
   scope_.Spawn(Scrub());
+  scope_.Spawn(TellPaceOfRewrites());
+  scope_.Spawn(MeterCpu(replicas_, shares_, handlers_, options_.restless));
   scope_.Spawn(WatchForStranding(replicas_));
   scope_.Spawn(WatchForDeafness(replicas_));
   gait_.Start(handlers_);
@@ -217,9 +252,16 @@ void Host::ServePeers() {
         [this] { return wardens_.CheckWorthKeeping(); });
   }
   router_.Serve(handlers_);
+  splits_.Serve(handlers_);
+  archivist_->Start(handlers_);
+  importers_->Start(handlers_);
   handlers_.On<ListClients>(
       [this](rpc::Channel&, ListClients request) -> Task<Result<std::string>> {
-        co_return co_await tenants_.ListClients(request.id);
+        co_return co_await tenants_.ListClients(request.id, request.query);
+      });
+  handlers_.On<MeasureReplica>(
+      [this](rpc::Channel&, MeasureReplica request) -> Task<Result<std::uint64_t>> {
+        co_return StoredBytesHere(replicas_, request.id);
       });
   handlers_.On<DescribeHost>(
       [this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> { co_return Report(); });
@@ -276,7 +318,7 @@ Task<> Host::FollowDirectory() {
   }
 }
 
-// Rewrites read only the primary's files. This reads every copy, about once an interval.
+// Reads what rewrites do not, about once an interval.
 Task<> Host::Scrub() {
   const replication::Replicas::Map& all = replicas_.all();
   DbId last{runtime_.random().Next()};
@@ -296,8 +338,13 @@ Task<> Host::Scrub() {
     last = next->first;
     rested_since = runtime_.Now();
     if (const replication::Context& folder = next->second->context(); !folder.stalled()) {
+      const double size = static_cast<double>(FileBytes(*next->second)) /
+                          static_cast<double>(replicas_.load().bytes + 1);
+      const Duration within =
+          (share + Scale(next->second->record().settings.interval, std::min(size, 1.0))) / 2;
       const Verified verified = co_await WhenEither(
-          VerifyFiles(next->second, Awaited::kSkip, share), OnceStalled<Verified>(folder));
+          VerifyFiles(next->second, FilesToScrub(*next->second), Awaited::kSkip, within),
+          OnceStalled<Verified>(folder));
       for (const std::string& problem : verified.problems) spdlog::warn("scrub: {}", problem);
     }
     if (all.upper_bound(last) != all.end()) continue;
@@ -309,7 +356,21 @@ Task<> Host::Scrub() {
   }
 }
 
+Task<> Host::TellPaceOfRewrites() {
+  for (;; co_await io::Sleep(runtime_, kRewriteLoadPause)) {
+    std::vector<double> bytes_per_s(replicas_.contexts().size());
+    for (const auto& [id, replica] : replicas_.all()) {
+      bytes_per_s[replica->context().folder] +=
+          static_cast<double>(FileBytes(*replica)) /
+          ToSeconds(std::max<Duration>(replica->record().settings.interval, 1s));
+    }
+    for (replication::Context& folder : replicas_.contexts())
+      folder.files.errands().pace().set_rewrite_load(bytes_per_s[folder.folder]);
+  }
+}
+
 Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
+  if (ParentOf(record)) co_return co_await splits_.Seed(std::move(record));
   if (!record.origin || !record.origin->source) {
     co_return Fail(ErrorKind::kUnavailable, "it is waiting for its backup to be uploaded");
   }
@@ -317,6 +378,9 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
   const catalog::Node* const primary = directory_.Find(source.config.primary);
   if (source.dropped) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceDropped);
+  }
+  if (source.partitioning && source.partitioning->slots.size() > 1) {
+    co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceSplit);
   }
   if (primary == nullptr) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
@@ -326,6 +390,8 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
                   runtime_, network_, FilesOf(record.id), {primary->peer, primary->name}, source.id,
                   record.id, std::min(source.settings.interval, record.settings.interval),
                   [&] { return MatchSource(catalog_, record, source.id, runtime_.format()); }));
+  if (!MakeOrdinary(copy.image.manifest))
+    co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceSplit);
   co_return SeedOf(std::move(copy.image), std::move(copy.files), runtime_.format());
 }
 
@@ -363,6 +429,7 @@ Task<> Host::HandOver() {
   if (duties > 0) spdlog::warn("stopping while {} databases still depend on this host", duties);
   co_await tenants_.Drain();
   co_await router_.Drain();
+  co_await usage_.Finish();
   co_await NoteOrderlyStop();
 }
 
@@ -400,9 +467,11 @@ HostReport Host::Report() {
                     .deaths = probation_.deaths(),
                     .slowness = gait_.trouble()};
   if (options_.credentials) report.credentials = options_.credentials();
+  report.wanted_cache_bytes = cache_.wanted_bytes();
   report.frozen = catalog_.consensus().frozen();
   if (replicas_.listed()) report.strays = ReportLoad().strays.size();
   wardens_.Describe(report);
+  report.archive = archivist_->lag();
   for (const Volume& volume : volumes_.all()) {
     AddTo(report.engines, volume.engines.counters);
     AddTo(report.spending, volume.pool.spending());

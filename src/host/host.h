@@ -3,23 +3,35 @@
 
 #include <cstddef>
 
+#include "archive/vault.h"
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
-#include "host/directory_copy.h"
+#include "host/copies/splits.h"
+#include "host/custody/roll_call.h"
+#include "host/custody/volumes.h"
 #include "host/enlistment.h"
-#include "host/gait.h"
+#include "host/finding/common_time.h"
+#include "host/finding/directory_copy.h"
+#include "host/health/gait.h"
+#include "host/health/probation.h"
+#include "host/health/wardens.h"
 #include "host/office.h"
-#include "host/probation.h"
-#include "host/rewrite_log.h"
-#include "host/roll_call.h"
-#include "host/router.h"
-#include "host/volumes.h"
-#include "host/wardens.h"
+#include "host/reports/rewrite_log.h"
+#include "host/reports/usage_recorder.h"
+#include "host/routing/router.h"
 #include "io/consensus.h"
 #include "redis/server.h"
 #include "replication/replicas.h"
 #include "rpc/server.h"
+
+namespace neap::archive {
+class Archivist;
+}
+
+namespace neap::feed {
+class Importers;
+}
 
 namespace neap::host {
 
@@ -35,12 +47,13 @@ struct Options {
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
   bool restless = false;  // See redis::Server::Options.
-  // Answers reads while a lease holds, without asking the backups. That saves each read a round
+  // Answers reads while a lease holds, without asking the followers. That saves each read a round
   // trip. It is off since a machine whose clocks stood still in a pause then serves old values.
   // Turn it on where hosts are far apart and that can't happen. See journal/confirmed-reads.md.
   bool reads_by_lease = false;
   std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
   std::uint64_t boot = 0;          // Of its machine, or zero if that is unknown. See clock::Mark.
+  archive::OpenStore open_store;
 };
 
 // It may be destroyed at any moment, once its tasks have been cancelled.
@@ -52,6 +65,7 @@ class Host {
   // The first folder also has the files that belong to no database.
   Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Network& network,
        io::Consensus& consensus, Options options);
+  ~Host();
 
   // Recovers from the disk and serves. Returns only if it cannot go on.
   Task<Result<>> Run();
@@ -67,6 +81,7 @@ class Host {
 
   [[nodiscard]] HostReport Report();
   [[nodiscard]] redis::DeskCounters desk_counters() const { return tenants_.desk_counters(); }
+  [[nodiscard]] const UsageRecorder::Busiest& busiest() const { return usage_.busiest(); }
   [[nodiscard]] replication::Replicas& replicas() { return replicas_; }
 
  private:
@@ -80,6 +95,7 @@ class Host {
   Task<> FollowDirectory();
   Task<Error> StopForMendedFolder();
   Task<> Scrub();
+  Task<> TellPaceOfRewrites();
   [[nodiscard]] std::size_t CountDuties() const;
 
   io::Runtime& runtime_;
@@ -102,9 +118,14 @@ class Host {
   Probation probation_{replicas_};
   Gait gait_{replicas_};
   Wardens wardens_{volumes_, rewrites_, replicas_, gait_};
+  UsageRecorder usage_{replicas_, shares_, volumes_.all().front().files.errands().disk()};
   Office office_;
+  Splits splits_{replicas_};
   Router router_;
   std::optional<control::Controller> controller_;
+  CommonTime common_time_{replicas_.context()};
+  std::unique_ptr<archive::Archivist> archivist_;
+  std::unique_ptr<feed::Importers> importers_;
   rpc::Server peers_;
   redis::Server tenants_;
   Promise<bool> listening_;

@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "archive/api.h"
+#include "archive/replay.h"
 #include "base/checksum.h"
 #include "base/version.h"
 #include "collections/mending.h"
 #include "collections/salvaging.h"
-#include "host/figures.h"
-#include "host/files_folder.h"
-#include "host/image_clock.h"
-#include "host/images.h"
-#include "host/reach.h"
+#include "host/copies/image_clock.h"
+#include "host/copies/images.h"
+#include "host/custody/files_folder.h"
+#include "host/health/reach.h"
+#include "host/reports/figures.h"
 #include "table/mending.h"
 
 namespace neap::host {
@@ -57,7 +59,7 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
   const replication::Context& context = replica.context();
   const replication::Store& store = replica.store();
   ReplicaReport report{.id = store.id(),
-                       .role = replica.backup() != nullptr ? Role::kBackup : Role::kNone,
+                       .role = replica.following() != nullptr ? Role::kFollower : Role::kNone,
                        .obstacle = replica.Obstacle(),
                        .standing = store.standing(),
                        .last = store.history().last(),
@@ -73,6 +75,8 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
                        .lack_of_room = store.holdings().lack_of_room(),
                        .condition = context.condition,
                        .stored_version = store.stored_version(),
+                       .slots = store.history().manifest().slots,
+                       .foreign_bytes = ForeignBytes(store.history().manifest()),
                        .folders_untold = !context.commons.roll_called};
   if (with_record && replica.record().version > 0) report.record = replica.record();
   if (Primary* const primary = replica.primary()) {
@@ -129,10 +133,21 @@ std::uint64_t BytesGoneBy(const Replica& replica, Instant time) {
   return bytes;
 }
 
-Task<Verified> VerifyFiles(std::shared_ptr<Replica> replica, Awaited awaited, Duration within) {
+std::vector<FileInfo> FilesToScrub(const Replica& replica) {
+  const replication::Context& context = replica.context();
+  std::vector<FileInfo> files = engine::Files(replica.store().history().manifest());
+  std::erase_if(files, [&](const FileInfo& info) {
+    const files::FileRef file = context.files.Find(replica.store().id(), info.id);
+    const std::optional<Uptime> made = file ? file->made_at() : std::nullopt;
+    return made && context.runtime.Now() - *made < replica.record().settings.interval;
+  });
+  return files;
+}
+
+Task<Verified> VerifyFiles(std::shared_ptr<Replica> replica, std::vector<FileInfo> files,
+                           Awaited awaited, Duration within) {
   const replication::Store& store = replica->store();
-  Verified verified = co_await ReadFiles(*replica, engine::Files(store.history().manifest()),
-                                         awaited, {.within = within});
+  Verified verified = co_await ReadFiles(*replica, std::move(files), awaited, {.within = within});
   if (Result<> sound = co_await replica->context().log.VerifyCheckpoint(store.id()); !sound) {
     verified.problems.push_back(std::move(sound.error().message));
   }
@@ -148,12 +163,16 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
-  AnswerEach<PrepareForFormat, DescribePreparation>(handlers);
+  AnswerEach<PrepareForFormat, DescribePreparation, ImportFrom>(handlers);
   handlers.On<ListSlices>([this](rpc::Channel&, ListSlices) { return ListFamilies(replicas_); });
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
-  handlers.On<Export>(
-      [this](rpc::Channel& channel, Export request) { return Lend(channel, request); });
+  handlers.On<Export>([this](rpc::Channel& channel, Export request) {
+    return Lend(channel, request, /*at_barrier=*/false);
+  });
+  handlers.On<ExportAtBarrier>([this](rpc::Channel& channel, ExportAtBarrier request) {
+    return Lend(channel, {request.id}, /*at_barrier=*/true);
+  });
   handlers.On<Borrow>([this](rpc::Channel& channel, Borrow message) {
     loans_.OnBorrow(channel, std::move(message));
   });
@@ -161,6 +180,10 @@ void Office::Serve(rpc::Handlers& handlers) {
       [this](rpc::Channel& channel, FindSealed request) -> Task<Result<FileId>> {
         co_return loans_.Find(channel, request);
       });
+  handlers.On<archive::ImportWithLog>([this](rpc::Channel& channel,
+                                             archive::ImportWithLog request) {
+    return Receive(channel, {request.id, std::move(request.image), request.id}, request.segments);
+  });
   handlers.On<Import>([this](rpc::Channel& channel, Import request) {
     return Receive(channel, std::move(request));
   });
@@ -215,7 +238,8 @@ Task<Result<Verified>> Office::Answer(Verify request) {
   }
   const Result<> segments = co_await replica->context().log.VerifySegments();
   const replication::Context& folder = replica->context();
-  Verified verified = co_await VerifyFiles(std::move(replica), Awaited::kReport, within);
+  Verified verified = co_await VerifyFiles(
+      replica, engine::Files(replica->store().history().manifest()), Awaited::kReport, within);
   if (!segments) verified.problems.push_back(segments.error().message);
   if (!verified.damaged_files.empty()) {
     io::Disk& disk = folder.files.errands().disk();
@@ -298,16 +322,20 @@ Task<Result<>> Office::UseEngine(DbId id, std::function<Task<Result<>>(engine::E
   co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
 }
 
-Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request) {
+Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request, bool at_barrier) {
   Image image;
   Served served = Served::kMoved;
   if (Primary* const primary = replicas_.PrimaryOf(request.id)) {
     const auto take = [&](engine::Engine& engine) -> Task<Result<>> {
-      NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.TakeSnapshot());
+      const auto last_index = [&] {
+        return replicas_.Find(request.id)->store().history().last().index;
+      };
+      Task<Result<engine::Snapshot>> taking =
+          at_barrier ? SnapshotAtBarrier(context_.runtime, channel, engine, last_index)
+                     : engine.TakeSnapshot();
+      NEAP_CO_LET(engine::Snapshot snapshot, co_await std::move(taking));
       loans_.Lend(channel, request.id, snapshot, primary->logged_time());
-      image = {std::move(snapshot.manifest), primary->logged_time()};
-      Stamp(image, *primary->clock().time(), replication::OwnMark(context_),
-            context_.runtime.format());
+      image = ImageOf(*replicas_.Find(request.id), std::move(snapshot.manifest));
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(take));
@@ -327,7 +355,18 @@ static bool MissesUpgrade(replication::Replicas& replicas, const catalog::Databa
          PreparedFormat(replicas) >= Format::kV4;
 }
 
-Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
+Task<Result<rpc::Done>> Office::Answer(ImportFrom request) {
+  const catalog::Node* const lender = context_.directory.Find(request.lender);
+  if (lender == nullptr)
+    co_return Fail(ErrorKind::kUnavailable, "{} is not in the cluster", request.lender);
+  const auto channel =
+      rpc::Channel::Dial(context_.runtime, context_.network, {lender->peer, lender->name}, nullptr);
+  NEAP_CO_TRY(co_await channel->Greeted(2s));
+  co_return co_await Receive(*channel, std::move(request.import));
+}
+
+Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request,
+                                        std::size_t segments) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
   if (MissesUpgrade(replicas_, replica->record(), request)) {
     co_return Fail(ErrorKind::kInvalid,
@@ -339,8 +378,14 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request) {
     Image& image = request.image;
     NEAP_CO_LET(
         std::vector<files::FileRef> files,
-        co_await CopyFiles(replica->context().files, channel, image.manifest, request.stored_as,
-                           request.id, replica->record().settings.interval));
+        co_await CopyFiles(context_.runtime, replica->context().files, channel, image.manifest,
+                           request.stored_as, request.id, replica->record().settings.interval));
+    const auto read = [&channel](std::size_t number) {
+      return channel.Call(archive::ReadSegment{number}, 5min);
+    };
+    NEAP_CO_TRY(co_await archive::Replay(replica->context().engines, request.id,
+                                         replica->record().settings, {segments, read}, image,
+                                         files));
     co_return SeedOf(std::move(image), std::move(files), context_.runtime.format());
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));

@@ -5,7 +5,8 @@
 #include <set>
 
 #include "host/api.h"
-#include "host/loans.h"
+#include "host/copies/barrier.h"
+#include "host/copies/loans.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -32,8 +33,9 @@ class Office {
   Task<Result<>> UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work);
   Task<> MendLater(DbId id);
   Task<Semaphore::Permit> AwaitTurnToSalvage(DbId id);
-  Task<Result<Image>> Lend(rpc::Channel& channel, Export request);
-  Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request);
+  Task<Result<Image>> Lend(rpc::Channel& channel, Export request, bool at_barrier);
+  Task<Result<rpc::Done>> Answer(ImportFrom request);
+  Task<Result<rpc::Done>> Receive(rpc::Channel& channel, Import request, std::size_t segments = 0);
 
   template <class... Request>
   void AnswerEach(rpc::Handlers& handlers);
@@ -54,8 +56,11 @@ class Office {
 // Whether a file that the replica knows it lacks, and is fetching, counts as a problem.
 enum class Awaited : std::uint8_t { kReport, kSkip };
 
-// Reads all of the replica's files, and has those that are damaged fetched from a peer.
-Task<Verified> VerifyFiles(std::shared_ptr<replication::Replica> replica, Awaited awaited,
-                           Duration within);
+// All but those that were made here within an interval, which their next rewrite will read. A file
+// that was fetched may be replaced by another that is fetched, so nothing else would ever read it.
+[[nodiscard]] std::vector<FileInfo> FilesToScrub(const replication::Replica& replica);
+// Reads them and the replica's checkpoint, and has what is damaged fetched from a peer.
+Task<Verified> VerifyFiles(std::shared_ptr<replication::Replica> replica,
+                           std::vector<FileInfo> files, Awaited awaited, Duration within);
 
 }  // namespace neap::host

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "host/slices.h"
+#include "host/reports/slices.h"
 #include "insight/health.h"
 
 namespace neap::insight {

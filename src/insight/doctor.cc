@@ -7,12 +7,15 @@
 #include <map>
 #include <set>
 
+#include "admin/live_import.h"
 #include "admin/only_copies.h"
 #include "admin/upgrade.h"
 #include "base/units.h"
+#include "catalog/partitions.h"
 #include "clock/reading.h"
 #include "host/descriptors.h"
-#include "host/probation.h"
+#include "host/health/probation.h"
+#include "insight/archive.h"
 #include "insight/catalog_store.h"
 #include "insight/credentials.h"
 #include "insight/schedule.h"
@@ -32,6 +35,10 @@ using Findings = std::vector<Finding>;
 constexpr Duration kSlowSync = 50ms;
 constexpr double kLowDiskShare = 0.1;
 constexpr std::size_t kLeastHerd = 5;
+
+std::string NameOf(const DatabaseView& view) {
+  return std::string(catalog::WholeName(view.record.name));
+}
 
 void CheckReach(const Survey& survey, const Health& health, Findings& findings) {
   if (!health.catalog_trouble.empty()) {
@@ -281,6 +288,7 @@ void CheckRoom(const Survey& survey, Findings& findings) {
   Suspects disks;
   Suspects names;
   Suspects files;
+  Suspects caches;
   for (const auto& [node, report, exchange, reach] : survey.hosts) {
     if (!report) continue;
     const auto [free, total, free_inodes, inodes] = report->disk;
@@ -300,6 +308,12 @@ void CheckRoom(const Survey& survey, Findings& findings) {
                 fmt::format("{} has {} free of {}{}.", node.name, FormatSize(free),
                             FormatSize(total), full ? ", so its databases refuse to grow" : ""));
     }
+    if (const std::uint64_t wanted = report->wanted_cache_bytes; wanted > 0) {
+      caches.Add(node.name, static_cast<double>(wanted), Severity::kWarning,
+                 fmt::format("{} needs a cache of {} to hold the indexes of its files. With less, "
+                             "a lookup may read the disk two or three times.",
+                             node.name, FormatSize(wanted)));
+    }
     const std::uint64_t connections = report->tenants.connections;
     const std::optional<std::uint64_t> limit = report->open_file_limit;
     if (limit && *limit < host::kDescriptorsOfItsOwn + (2 * connections)) {
@@ -312,6 +326,7 @@ void CheckRoom(const Survey& survey, Findings& findings) {
                "Free some space, add hosts, or run `neap db move` on a large database.");
   names.Report(findings, "inodes",
                "Remove other programs' files from that file system, or raise `--slice-size`.");
+  caches.Report(findings, "cache", "Raise `cache` in its configuration, or add memory or hosts.");
   files.Report(
       findings, "files",
       "Raise its hard limit (LimitNOFILE under systemd) to 65536 or more, and restart it.");
@@ -341,8 +356,8 @@ void CheckSpread(const Survey& survey, std::string_view kind,
     for (const NodeName& host : view.record.wanted) ++copies[places[host]];
     for (const auto& [where, count] : copies) {
       if (where.empty() || count < 2) continue;
-      together.Add(view.record.name, static_cast<double>(count), Severity::kWarning,
-                   fmt::format("{} has {} of its {} copies in one {}, {}.", view.record.name, count,
+      together.Add(NameOf(view), static_cast<double>(count), Severity::kWarning,
+                   fmt::format("{} has {} of its {} copies in one {}, {}.", NameOf(view), count,
                                view.record.wanted.size(), kind, where));
       break;
     }
@@ -361,12 +376,27 @@ void CheckPlacement(const Survey& survey, Findings& findings) {
   Suspects few;
   for (const DatabaseView& view : survey.databases) {
     if (view.record.dropped || view.record.wanted.size() != 2) continue;
-    few.Add(view.record.name, 0, Severity::kWarning,
-            fmt::format("{} has two copies, so losing a host stops it.", view.record.name));
+    few.Add(NameOf(view), 0, Severity::kWarning,
+            fmt::format("{} has two copies, so losing a host stops it.", NameOf(view)));
   }
   few.Report(findings, "copies",
              "Run `neap db set NAME --replicas 3`, and for new databases `neap cluster set "
              "--replicas 3`.");
+}
+
+void CheckImports(const Survey& survey, Findings& findings) {
+  Suspects stopped;
+  Suspects behind;
+  for (const DatabaseView& view : survey.databases) {
+    const std::optional<catalog::LiveImport>& live = view.record.live_import;
+    if (!live || live->trouble.empty()) continue;
+    (live->stopped ? stopped : behind)
+        .Add(view.record.name, 0, live->stopped ? Severity::kProblem : Severity::kWarning,
+             fmt::format("{} {}.", view.record.name, admin::DescribeImport(*live)));
+  }
+  stopped.Report(findings, "import",
+                 "Drop it and import again, or run `neap db import NAME --finish --accept-loss`.");
+  behind.Report(findings, "import", "Mend that before the source's backlog runs out.");
 }
 
 void CheckVersions(const Survey& survey, Findings& findings) {
@@ -437,14 +467,15 @@ void CheckHerds(const Survey& survey, const Health& health, Findings& findings) 
       }
     }
     if (static_cast<double>(spike) <= ideal_bin) continue;
+    const DatabaseView* const oldest =
+        std::ranges::min(clones, {}, [](const DatabaseView* view) { return view->record.created; });
     const std::string what = fmt::format(
         "{} and {} clones of it rewrite {} at the same moment: {:.1f} times the fleet's even share "
         "for a hundredth of an interval.",
-        std::ranges::min(clones, {}, [](const DatabaseView* view) { return view->record.created; })
-            ->record.name,
-        clones.size() - 1, FormatSize(spike), static_cast<double>(spike) / ideal_bin);
+        NameOf(*oldest), clones.size() - 1, FormatSize(spike),
+        static_cast<double>(spike) / ideal_bin);
     for (const DatabaseView* clone : clones)
-      herded.Add(clone->record.name, static_cast<double>(spike), Severity::kWarning, what);
+      herded.Add(NameOf(*clone), static_cast<double>(spike), Severity::kWarning, what);
   }
   herded.Report(findings, "herd",
                 "Clones keep their source's phases. Make such copies with `neap db create NAME "
@@ -475,7 +506,9 @@ std::vector<Finding> Diagnose(const Survey& survey, const Health& health) {
   std::ranges::copy(CheckPoolSize(survey, health.pool), std::back_inserter(findings));
   std::ranges::move(CheckCredentials(survey), std::back_inserter(findings));
   std::ranges::move(CheckCatalogStore(survey), std::back_inserter(findings));
+  std::ranges::move(CheckArchive(survey), std::back_inserter(findings));
   CheckPlacement(survey, findings);
+  CheckImports(survey, findings);
   CheckVersions(survey, findings);
   CheckUpgrade(survey, findings);
   CheckFormerFolders(survey, findings);

@@ -4,7 +4,9 @@
 #include <map>
 
 #include "admin/sight.h"
+#include "admin/whole_view.h"
 #include "base/units.h"
+#include "catalog/partitions.h"
 
 namespace neap::insight {
 namespace {
@@ -18,10 +20,18 @@ bool HeldUp(const DatabaseView& view) {
 // What keeps its overdue slices from being rewritten, however large the pool is. Empty if nothing.
 std::string WhyStuck(const DatabaseView& view) {
   if (view.record.dropped) return "";
-  if (!view.serving()) return view.record.name + " does not serve";
+  const std::string name(catalog::WholeName(view.record.name));
+  if (!view.serving()) return name + " does not serve";
   if (view.engine() == nullptr || !HeldUp(view)) return "";
-  if (view.Damaged()) return view.record.name + " has a damaged file";
-  return view.Unflushed() > 0s ? view.record.name + " is not flushing" : "";
+  if (view.Damaged()) return name + " has a damaged file";
+  return view.Unflushed() > 0s ? name + " is not flushing" : "";
+}
+
+// A database is listed once, for the first of its partitions to have that trouble.
+void Note(std::vector<Trouble>& troubles, const DatabaseView& view, std::string why) {
+  const std::string name(catalog::WholeName(view.record.name));
+  if (view.record.partition && !troubles.empty() && troubles.back().name == name) return;
+  troubles.push_back({name, admin::AboutPartition(view, std::move(why))});
 }
 
 void AddPurge(Health& health, const DatabaseView& view) {
@@ -29,13 +39,12 @@ void AddPurge(Health& health, const DatabaseView& view) {
   health.purge = std::max(health.purge, purge);
   const purge::Account account = view.Account();
   health.most_overdue = std::max(health.most_overdue, account.Overdue());
-  if (account.InDoubt()) health.in_doubt.push_back({view.record.name, view.WhyOverdue()});
+  if (account.InDoubt()) Note(health.in_doubt, view, view.WhyOverdue());
   if (purge == Purge::kLate) {
     if (health.late.empty()) health.hindrance = HindranceTo(view, health.pool);
-    health.late.push_back({view.record.name, view.WhyOverdue()});
+    Note(health.late, view, view.WhyOverdue());
   }
-  if (purge == Purge::kCatchingUp)
-    health.catching_up.push_back({view.record.name, view.WhyOverdue()});
+  if (purge == Purge::kCatchingUp) Note(health.catching_up, view, view.WhyOverdue());
 
   const engine::EngineReport* engine = view.engine();
   if (engine != nullptr) health.due_bytes += engine->due_bytes;
@@ -53,29 +62,37 @@ void AddPurge(Health& health, const DatabaseView& view) {
 
 void AddService(Health& health, const DatabaseView& view) {
   const catalog::Database& record = view.record;
-  ++health.databases;
-  if (!view.Measured()) ++health.unmeasured;
   health.bytes += view.Bytes();
   health.unflushed_bytes += view.UnflushedBytes().value_or(0);
-  if (!view.serving()) {
-    health.unavailable.push_back({record.name, view.WhyNotServing()});
-  } else if (view.LiveCopies() < record.wanted.size()) {
-    ++health.degraded;
-  }
   if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
-    health.slowed.push_back({record.name, view.engine()->why_slowed});
+    Note(health.slowed, view, view.engine()->why_slowed);
   }
   if (view.QuotaState() == DatabaseView::Quota::kRefusing) {
-    health.at_quota.push_back({record.name, fmt::format("it has reached its limit of {}",
-                                                        FormatSize(record.settings.max_bytes))});
+    Note(health.at_quota, view, "it has reached " + admin::ItsLimit(record));
   }
   if (view.Damaged()) {
-    health.damaged.push_back({record.name, "every replica that answers has a damaged file"});
+    Note(health.damaged, view, "every replica that answers has a damaged file");
   }
   if (const Duration age = view.Unflushed(); age > 0s) {
-    health.unflushed.push_back(
-        {record.name, fmt::format("{} has a write from {} ago that is in no file yet",
-                                  record.config.primary, FormatDuration(age))});
+    Note(health.unflushed, view,
+         fmt::format("{} has a write from {} ago that is in no file yet", record.config.primary,
+                     FormatDuration(age)));
+  }
+}
+
+void AddDatabase(Health& health, const admin::WholeView& whole) {
+  for (const DatabaseView* view : whole.partitions) AddPurge(health, *view);
+  if (whole.dropped()) return;
+  for (const DatabaseView* view : whole.partitions) AddService(health, *view);
+  ++health.databases;
+  if (!std::ranges::all_of(whole.partitions, &DatabaseView::Measured)) ++health.unmeasured;
+  const auto degraded = [](const DatabaseView* view) {
+    return view->LiveCopies() < view->record.wanted.size();
+  };
+  if (!whole.serving()) {
+    health.unavailable.push_back({whole.name(), whole.WhyNotServing()});
+  } else if (std::ranges::any_of(whole.partitions, degraded)) {
+    ++health.degraded;
   }
 }
 
@@ -188,10 +205,7 @@ Health Assess(const admin::Survey& survey) {
   }
   health.blindness = admin::Blindness(survey);
   health.complete = health.blindness.empty();
-  for (const DatabaseView& view : survey.databases) {
-    AddPurge(health, view);
-    if (!view.record.dropped) AddService(health, view);
-  }
+  for (const admin::WholeView& whole : admin::Wholes(survey.databases)) AddDatabase(health, whole);
   PredictEnd(health);
   health.why_at_risk = WhyAtRisk(health);
   if (!health.why_at_risk.empty()) health.purge = std::max(health.purge, Purge::kAtRisk);

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <set>
 #include <span>
 
 #include "base/units.h"
+#include "catalog/partitions.h"
 #include "insight/schedule.h"
 #include "schedule/job_size.h"
 
@@ -110,10 +112,11 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
       *pool.job_speed * ToSeconds(interval) * schedule::kUsualLateness / kSlicesInUsualLateness;
   const std::uint64_t slice_bytes =
       std::bit_floor(std::max(static_cast<std::uint64_t>(fits), admin::kSmallestSlice));
-  const std::string smaller = slice_bytes < view.record.settings.slice_bytes
-                                  ? fmt::format("Run `neap db set {} --slice-size {}`",
-                                                view.record.name, FormatSize(slice_bytes))
-                                  : "Wait for its slices to be split";
+  const std::string_view name = catalog::WholeName(view.record.name);
+  const std::string smaller =
+      slice_bytes < view.record.settings.slice_bytes
+          ? fmt::format("Run `neap db set {} --slice-size {}`", name, FormatSize(slice_bytes))
+          : "Wait for its slices to be split";
   const std::uint64_t cut = CutBytes(view.record.settings.slice_bytes, interval, pool);
   const std::string by_itself =
       cut < view.record.settings.slice_bytes && !TooLong(cut, interval, pool)
@@ -121,7 +124,7 @@ std::optional<Hindrance> LongJobs(const DatabaseView& view, const PoolHealth& po
           : "";
   return Hindrance{
       fmt::format("A slice of {} has {} and takes a worker {}, which is {:.2f} of its interval.",
-                  view.record.name, FormatSize(LargestSlice(view)), FormatDuration(*takes),
+                  name, FormatSize(LargestSlice(view)), FormatDuration(*takes),
                   ToSeconds(*takes) / ToSeconds(interval)),
       fmt::format("{}, or {}. More workers would not help.{}", smaller,
                   pool.capped ? "raise `--worker-rate`" : "lengthen the interval", by_itself)};
@@ -248,7 +251,11 @@ std::vector<Finding> CheckPoolSize(const admin::Survey& survey, const PoolHealth
   });
   const Hindrance worst = *LongJobs(*slow.front(), pool);
   findings.push_back({Severity::kWarning, "jobs", worst.cause, worst.cure});
-  for (const DatabaseView* view : slow) findings.back().names.push_back(view->record.name);
+  std::set<std::string_view> named;
+  for (const DatabaseView* view : slow) {
+    const std::string_view name = catalog::WholeName(view->record.name);
+    if (named.insert(name).second) findings.back().names.emplace_back(name);
+  }
   return findings;
 }
 
@@ -267,7 +274,7 @@ std::optional<Hindrance> HindranceTo(const DatabaseView& view, const PoolHealth&
   }
   return Hindrance{
       "The pool has room for it.",
-      fmt::format("Look at the disks and the network of {}, its primary, and of its backups.",
+      fmt::format("Look at the disks and the network of {}, its primary, and of its followers.",
                   view.record.config.primary)};
 }
 

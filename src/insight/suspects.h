@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace neap::insight {
 
-// The finding tells of the worst, and names them all.
+// The finding tells of the worst, and names each once.
 class Suspects {
  public:
   void Add(std::string name, double badness, Severity severity, std::string what) {
@@ -22,7 +23,10 @@ class Suspects {
       return std::tie(b.severity, b.badness, a.name) < std::tie(a.severity, a.badness, b.name);
     });
     Finding finding{all_.front().severity, std::move(topic), all_.front().what, std::move(remedy)};
-    for (const Suspect& suspect : all_) finding.names.push_back(suspect.name);
+    std::set<std::string_view> named;
+    for (const Suspect& suspect : all_) {
+      if (named.insert(suspect.name).second) finding.names.push_back(suspect.name);
+    }
     findings.push_back(std::move(finding));
   }
 

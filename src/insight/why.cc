@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "admin/only_copies.h"
+#include "admin/whole_view.h"
 #include "base/units.h"
+#include "catalog/partitions.h"
 #include "insight/doctor.h"
 #include "insight/shortages.h"
 
@@ -67,7 +69,7 @@ std::string QuotaRemedy(const DatabaseView& view, const PoolHealth& pool) {
       view.Bytes() >= view.record.settings.max_bytes + engine.dead_bytes) {
     return fmt::format(
         "Delete a twentieth of its data or more, or run `neap db set {} --max-bytes`.",
-        view.record.name);
+        catalog::WholeName(view.record.name));
   }
   if (pool.up == 0) return kNoWorkers;
   return fmt::format("Wait: about {} of it is dead, and the pool reclaims that unasked.",
@@ -83,11 +85,11 @@ void ExplainWrites(const DatabaseView& view, const PoolHealth& pool, Findings& f
   }
   if (view.QuotaState() != DatabaseView::Quota::kBelow) {
     const bool refuses = view.QuotaState() == DatabaseView::Quota::kRefusing;
-    findings.push_back({Severity::kWarning, "quota",
-                        fmt::format("It has reached its limit of {}, and {} to grow.",
-                                    FormatSize(view.record.settings.max_bytes),
-                                    refuses ? "refuses" : "may soon refuse"),
-                        QuotaRemedy(view, pool)});
+    findings.push_back(
+        {Severity::kWarning, "quota",
+         fmt::format("It has reached {}, and {} to grow.", admin::ItsLimit(view.record),
+                     refuses ? "refuses" : "may soon refuse"),
+         QuotaRemedy(view, pool)});
   }
 }
 
@@ -192,7 +194,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
 Explanation Explain(const DatabaseView& view, const admin::Survey& survey) {
   Explanation explanation = Explain(view, AssessPool(survey));
   Findings& findings = explanation.findings;
-  for (Finding& shortage : FindShortages(survey.hosts, view.record.name)) {
+  for (Finding& shortage : FindShortages(survey.hosts, catalog::WholeName(view.record.name))) {
     std::erase_if(findings, [](const Finding& finding) { return finding.topic == "ok"; });
     findings.push_back(std::move(shortage));
   }

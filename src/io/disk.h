@@ -26,6 +26,8 @@ namespace neap::io {
 // kDevice is for reads that look for damage, which a good copy in the page cache would hide.
 enum class Lane : std::uint8_t { kCommit, kRead, kBulk, kCold, kDevice };
 
+class Runtime;
+
 // Closed when it is destroyed and its last operation has ended.
 class File {
  public:
@@ -35,6 +37,13 @@ class File {
   virtual Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, Lane lane) = 0;
   // All the bytes, if they can be had without waiting for the device. An annex may call it.
   virtual std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) = 0;
+
+  // All the bytes, if the calling thread can read them by itself, and nothing goes wrong. An annex
+  // may call it too, and may be the last to let go of the file. `loop` is that thread's.
+  virtual Task<std::optional<Bytes>> TryRead(Runtime& /*loop*/, std::uint64_t /*offset*/,
+                                             std::size_t /*size*/) {
+    co_return std::nullopt;
+  }
 
   virtual Task<Result<>> Write(std::uint64_t offset, Bytes bytes, Lane lane) = 0;
   // Write, then make all of the file's bytes durable. After a failure, bytes written since the last

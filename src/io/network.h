@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -96,6 +97,12 @@ class Network {
                                                    Accept accept) = 0;
   // The stream takes writes at once. A failure to connect closes it.
   virtual std::unique_ptr<Stream> Dial(const Address& address, Audience audience) = 0;
+  // The same, to a server that is no part of the cluster. With `authorities` it uses TLS, and the
+  // server must have a certificate for that address from one of them, or if empty of the system's.
+  virtual std::unique_ptr<Stream> DialOutside(const Address& address,
+                                              const std::optional<std::string>& /*authorities*/) {
+    return Dial(address, Audience::kTenants);
+  }
 
   // A further loop that its streams can move to.
   virtual Result<std::unique_ptr<Annex>> OpenAnnex() {

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,7 @@ class ObjectStore {
  public:
   // Larger files go as several objects. An upload in parts would leave bytes that no listing shows.
   static constexpr std::size_t kMostObjectBytes = 64 * kMiB;
+  static constexpr std::size_t kReservationBytes = 16;
 
   struct Object {
     std::string name;  // Within its folder.
@@ -47,6 +49,12 @@ class ObjectStore {
   // Durable on return. Readers get the old object or the new one, whole. A call that is cut off may
   // leave another object, whose name begins with this one's.
   virtual Task<Result<>> Put(std::string name, Bytes bytes) = 0;
+  // A put in two steps, which a Delete between them stops for ever, however late the second comes.
+  // Until it is filled, a reservation is listed under a longer name, or else under this one with
+  // kReservationBytes. Absent if the object is there already.
+  virtual Task<Result<std::optional<std::string>>> Reserve(std::string name) = 0;
+  // With more than kReservationBytes. kNotFound if the reservation has been deleted or filled.
+  virtual Task<Result<>> Fill(std::string name, std::string reservation, Bytes bytes) = 0;
   virtual Task<Result<Bytes>> Get(std::string name) = 0;
   // What is directly in `folder`, which is a name, or empty for the top. An absent one is empty.
   virtual Task<Result<Listing>> List(std::string folder) = 0;

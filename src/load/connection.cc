@@ -1,5 +1,7 @@
 #include "load/connection.h"
 
+#include "base/slots.h"
+
 namespace neap::load {
 namespace {
 
@@ -13,6 +15,18 @@ Task<Result<redis::Reply>> Require(Task<Result<redis::Reply>> call) {
   NEAP_CO_LET(redis::Reply reply, co_await call);
   if (reply.kind == Kind::kError) co_return Fail(ErrorKind::kUnavailable, "{}", reply.text);
   co_return reply;
+}
+
+Task<Result<Address>> FindOwner(redis::Client& client, HashSlot slot) {
+  NEAP_CO_LET(const redis::Reply map,
+              co_await Require(client.Call({"CLUSTER", "SLOTS"}, kAnswerLimit)));
+  for (const redis::Reply& range : map.items) {
+    if (range.items.size() < 3 || range.items[2].items.size() < 2) continue;
+    const std::vector<redis::Reply>& node = range.items[2].items;
+    if (range.items[0].integer <= slot && slot <= range.items[1].integer)
+      co_return fmt::format("{}:{}", node[0].text, node[1].integer);
+  }
+  co_return Fail(ErrorKind::kUnavailable, "slot {} has no primary", slot);
 }
 
 }  // namespace
@@ -30,8 +44,11 @@ Task<Result<>> Connection::Open() {
   const std::vector<Address>& addresses = context_.target.addresses;
   const Address& address = addresses[(stripe_.tenant + attempts_++) % addresses.size()];
   NEAP_CO_LET(std::unique_ptr<redis::Client> client, co_await LogIn(address));
-  if (context_.target.sentinel) {
-    NEAP_CO_LET(const Address primary, co_await FindPrimary(*client, stripe_.tenant));
+  if (context_.target.sentinel || context_.target.cluster) {
+    NEAP_CO_LET(
+        const Address primary,
+        co_await (context_.target.cluster ? FindOwner(*client, SlotOf(NameOf(stripe_.first_key)))
+                                          : FindPrimary(*client, stripe_.tenant)));
     if (primary != address) {
       NEAP_CO_LET(client, co_await LogIn(primary));
     }
@@ -50,17 +67,22 @@ Task<Result<std::unique_ptr<redis::Client>>> Connection::LogIn(Address address) 
   co_return client;
 }
 
+std::string Connection::NameOf(std::uint64_t key) const {
+  if (!context_.target.cluster) return KeyName(key);
+  return fmt::format("{}{{{}}}", KeyName(key), stripe_.first_key);
+}
+
 void Connection::Send(Operation operation, std::uint64_t index, Uptime due) {
   if (!open()) {
     NotePause(operation, due, false);
     return NoteFailure("not connected");
   }
-  const std::uint64_t key = stripe_.first_key + index;
+  const std::uint64_t key = stripe_.Key(index);
   const Version version = operation == Operation::kSet ? ++keys_[index].sent : 0;
   if (operation == Operation::kSet) {
-    client_->Send({"SET", KeyName(key), Value(context_.shape, key, version)});
+    client_->Send({"SET", NameOf(key), Value(context_.shape, key, version)});
   } else {
-    client_->Send({operation == Operation::kGet ? "GET" : "DEL", KeyName(key)});
+    client_->Send({operation == Operation::kGet ? "GET" : "DEL", NameOf(key)});
   }
   requests_.push_back({operation, index, version, due});
 }
@@ -98,6 +120,8 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
     if (writes && (!reply || reply->outcome_unknown())) {
       in_doubt_.emplace(request.index, request.version);
     }
+    if (reply) context_.tally.refusals.Add(request.due, context_.runtime.Now() - request.due);
+    if (reply && stripe_.quiet) ++context_.tally.quiet_refusals;
     NoteFailure(reply ? reply->text : reply.error().message);
     return false;
   }
@@ -105,7 +129,7 @@ bool Connection::Settle(const Request& request, const Result<redis::Reply>& repl
   Tally& tally = context_.tally;
   if (const Result<> right = Check(request, *reply); !right) {
     if (tally.wrong++ == 0) {
-      tally.first_wrong = fmt::format("{} of {}: {}", KeyName(stripe_.first_key + request.index),
+      tally.first_wrong = fmt::format("{} of {}: {}", KeyName(stripe_.Key(request.index)),
                                       TenantName(stripe_.tenant), right.error().message);
     }
   } else if (writes) {
@@ -146,9 +170,8 @@ Result<> Connection::Check(const Request& request, const redis::Reply& reply) co
     return Fail(ErrorKind::kDamaged, "DEL did not answer {}", expected);
   }
   const std::optional<Version> version =
-      reply.kind == Kind::kNull
-          ? 0
-          : VersionOf(context_.shape, stripe_.first_key + request.index, reply.text);
+      reply.kind == Kind::kNull ? 0
+                                : VersionOf(context_.shape, stripe_.Key(request.index), reply.text);
   if (!version) return Fail(ErrorKind::kDamaged, "GET returned a value that was never written");
   if (*version == acknowledged || in_doubt_.contains({request.index, *version})) return {};
   return Fail(ErrorKind::kDamaged, "GET returned version {}, not {}", *version, acknowledged);
@@ -178,7 +201,7 @@ void Connection::NotePause(Operation operation, Uptime due, bool over) {
 std::optional<std::string> Connection::ValueOf(std::uint64_t index) const {
   const Version version = keys_[index].acknowledged;
   if (version == 0) return std::nullopt;
-  return Value(context_.shape, stripe_.first_key + index, version);
+  return Value(context_.shape, stripe_.Key(index), version);
 }
 
 }  // namespace neap::load

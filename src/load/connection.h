@@ -21,6 +21,8 @@ struct Target {
   bool sentinel = false;           // Ask them for each tenant's primary, and go there.
   int wait = 0;  // For servers that replicate later: a write counts once WAIT gives this many.
   bool wait_synced = false;  // It sends WAITAOF instead.
+  bool cluster =
+      false;  // Each connection's keys share a hash tag, and it goes to that slot's primary.
 };
 
 // By SENTINEL, on a connection that is logged in as the tenant.
@@ -74,6 +76,7 @@ class Connection {
   };
 
   Task<Result<std::unique_ptr<redis::Client>>> LogIn(Address address);
+  [[nodiscard]] std::string NameOf(std::uint64_t key) const;
   bool Settle(const Request& request, const Result<redis::Reply>& reply);
   [[nodiscard]] Result<> Check(const Request& request, const redis::Reply& reply) const;
   void TallyWrite(Uptime due);

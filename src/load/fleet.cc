@@ -32,6 +32,9 @@ std::vector<Stripe> Stripes(const Shape& shape) {
     for (std::size_t i = 0; i < count; ++i, next_key += keys) {
       stripes.push_back({shape.first_tenant + tenant, i % shape.families, next_key, keys, share,
                          tenant >= (shape.tenants + 1) / 2});
+      if (!shape.interleave) continue;
+      stripes.back().first_key = next_key - (i * keys) + i;
+      stripes.back().step = count;
     }
   }
   return stripes;

@@ -22,6 +22,8 @@ struct Shape {
   // Each family of each tenant has one. Any beyond those go to the tenants by size.
   std::size_t connections = 0;
   std::uint64_t seed = 1;
+  // A tenant's connections take its keys in turn, so that together they fill it in order.
+  bool interleave = false;
 };
 
 inline constexpr std::size_t kLeastValueBytes = 32;
@@ -32,8 +34,11 @@ struct Stripe {
   std::size_t family = 0;
   std::uint64_t first_key = 0;
   std::uint64_t keys = 0;
-  double share = 0;    // Of the fleet's traffic.
-  bool quiet = false;  // Its tenant is in the smaller half.
+  double share = 0;        // Of the fleet's traffic.
+  bool quiet = false;      // Its tenant is in the smaller half.
+  std::uint64_t step = 1;  // From each of its keys to the next.
+
+  [[nodiscard]] std::uint64_t Key(std::uint64_t index) const { return first_key + (index * step); }
 };
 
 [[nodiscard]] std::vector<Stripe> Stripes(const Shape& shape);

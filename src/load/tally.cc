@@ -37,7 +37,13 @@ std::vector<Latencies> Latencies::EachSecond() const {
   return seconds;
 }
 
+std::size_t Latencies::CountWithin(Duration limit) const {
+  return std::ranges::count_if(samples_, [limit](Sample each) { return each.latency <= limit; });
+}
+
 void Tally::Add(const Tally& more) {
+  refusals.Add(more.refusals);
+  quiet_refusals += more.quiet_refusals;
   reads.Add(more.reads);
   writes.Add(more.writes);
   quiet_reads.Add(more.quiet_reads);

@@ -17,6 +17,7 @@ class Latencies {
   void Add(const Latencies& more);
 
   [[nodiscard]] std::size_t count() const { return samples_.size(); }
+  [[nodiscard]] std::size_t CountWithin(Duration limit) const;
   // The least sample that `share` of them do not exceed; zero if there are none.
   [[nodiscard]] Duration Percentile(double share);
   // How many there are of each length, rounded up to two digits. Unlike percentiles, these add up.
@@ -43,6 +44,9 @@ struct Tally {
   // Of the smaller half of the tenants. They are among those above too.
   Latencies quiet_reads;
   Latencies quiet_writes;
+  // Of requests that got an error, and how many of those were the smaller tenants'.
+  Latencies refusals;
+  std::uint64_t quiet_refusals = 0;
 
   // The longest that a request was due before it, or a later one of its kind on the same
   // connection, succeeded. So a pause counts whether requests wait through it or fail.

@@ -10,7 +10,7 @@
 
 namespace neap::log {
 
-// How long work on the log may take that has no earlier deadline. It goes at the easy pace.
+// How long work on the log may take that has no earlier deadline. It goes at the routine pace.
 inline constexpr Duration kUnhurried = 20s;
 
 struct Context {

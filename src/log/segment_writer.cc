@@ -158,6 +158,7 @@ Task<Result<>> SegmentWriter::CommitNext() {
     if (!co_await WaitsForRoom(written.error(), bytes.size(), warned)) co_return written;
   }
   sync_times_.Add(runtime_.Now() - began);
+  errands_.pace().OnWait(files::Wait::kCommit, runtime_.Now() - began);
   // What is owed for a hold that was cut short falls to the batches that come next.
   held_until_ =
       std::clamp(held_until_, began, runtime_.Now() + kLongestHold) + HoldAfter(bytes.size());

@@ -44,7 +44,7 @@ class Stack {
 
   // These return the bytes that the pool reads.
   double Merge() {
-    if (life_.ttl == 0 || life_.ttl >= 1)
+    if (life_.ttl == 0 || life_.ttl > engine::kLongestMortalIntervals)
       return Join(0, engine::RunsToMerge(Sizes(), slice_bytes_));
     std::vector<Duration> lives;
     lives.reserve(runs_.size());

@@ -1,5 +1,7 @@
 #include "objects/folder_store.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -28,14 +30,39 @@ Result<T> As(ErrorKind kind, Result<T> result) {
   return result;
 }
 
-Result<> PutNow(const fs::path& root, const fs::path& name, const Bytes& bytes) {
+Result<> CreateFolderOf(const fs::path& root, const fs::path& name) {
   NEAP_TRY(CheckRoot(root));
   fs::path folder = root;
   for (const fs::path& segment : name.parent_path()) {
     folder /= segment;
     NEAP_TRY(As(ErrorKind::kUnavailable, os::CreatePrivateFolder(folder)));
   }
+  return {};
+}
+
+Result<> PutNow(const fs::path& root, const fs::path& name, const Bytes& bytes) {
+  NEAP_TRY(CreateFolderOf(root, name));
   return As(ErrorKind::kUnknown, os::WritePrivateFile(root / name, bytes.view()));
+}
+
+Result<std::optional<std::string>> ReserveNow(const fs::path& root, const fs::path& name) {
+  NEAP_TRY(CreateFolderOf(root, name));
+  if (access((root / name).c_str(), F_OK) == 0) return std::nullopt;
+  std::string draft = (root / name).native() + ".XXXXXX";
+  if (const os::Descriptor file(mkostemp(draft.data(), O_CLOEXEC)); file) return draft;
+  return Fail(ErrorKind::kUnavailable, "{}", os::Refused("write", draft).value().message);
+}
+
+// A draft that has been deleted can't be opened, or else can't be renamed.
+Result<> FillNow(const fs::path& path, const std::string& draft, const Bytes& bytes) {
+  const os::Descriptor file(open(draft.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file) return os::Refused("write", path.native());
+  Result<> written = os::WriteAt(file, 0, bytes.view(), path.native());
+  if (written && (fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0))
+    written = os::Refused("write", path.native());
+  if (written) return os::SyncFolder(path.parent_path());
+  unlink(draft.c_str());
+  return written;
 }
 
 Result<Bytes> GetNow(const fs::path& root, const fs::path& name) {
@@ -86,6 +113,16 @@ class FolderStore final : public io::ObjectStore {
   Task<Result<>> Put(std::string name, Bytes bytes) override {
     NEAP_CHECK(io::IsObjectName(name) && bytes.size() <= kMostObjectBytes);
     return threads_.Await([root = root_, name, bytes] { return PutNow(root, name, bytes); });
+  }
+  Task<Result<std::optional<std::string>>> Reserve(std::string name) override {
+    NEAP_CHECK(io::IsObjectName(name));
+    return threads_.Await([root = root_, name] { return ReserveNow(root, name); });
+  }
+  Task<Result<>> Fill(std::string name, std::string reservation, Bytes bytes) override {
+    NEAP_CHECK(bytes.size() > kReservationBytes && bytes.size() <= kMostObjectBytes);
+    return threads_.Await([path = root_ / name, reservation, bytes] {
+      return As(ErrorKind::kUnknown, FillNow(path, reservation, bytes));
+    });
   }
   Task<Result<Bytes>> Get(std::string name) override {
     NEAP_CHECK(io::IsObjectName(name));

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
@@ -33,8 +34,18 @@ std::string Sha256Hex(std::string_view bytes) {
   return absl::BytesToHexString({digest.data(), digest.size()});
 }
 
+struct Reception {
+  CURL* handle;
+  std::string& body;
+};
+
 std::size_t Receive(const char* bytes, std::size_t /*one*/, std::size_t size, void* to) {
-  std::string& body = *static_cast<std::string*>(to);
+  auto& [handle, body] = *static_cast<Reception*>(to);
+  if (body.empty()) {
+    curl_off_t length = -1;
+    curl_easy_getinfo(handle, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &length);
+    body.reserve(std::clamp<curl_off_t>(length, 0, io::ObjectStore::kMostObjectBytes));
+  }
   if (body.size() + size > io::ObjectStore::kMostObjectBytes) return 0;
   body.append(bytes, size);
   return size;
@@ -42,6 +53,17 @@ std::size_t Receive(const char* bytes, std::size_t /*one*/, std::size_t size, vo
 
 int IsAbandoned(void* flag, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
   return *static_cast<const Flag*>(flag) ? 1 : 0;
+}
+
+int AllowOnce(void* sent, char*, char*, int, int) {
+  return std::exchange(*static_cast<bool*>(sent), true) ? CURL_PREREQFUNC_ABORT
+                                                        : CURL_PREREQFUNC_OK;
+}
+
+std::string HeaderOf(CURL* handle, const char* name) {
+  curl_header* header = nullptr;
+  return curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
+                                                                                   : "";
 }
 
 ErrorKind KindOf(CURLcode code) {
@@ -85,17 +107,26 @@ class S3Client::Connections {
       set(CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
       set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     }
+    bool sent = false;
+    if (!request.condition.empty()) {
+      add(request.condition);
+      set(CURLOPT_PREREQFUNCTION, &AllowOnce);
+      set(CURLOPT_PREREQDATA, &sent);
+    }
     Response response;
+    Reception reception{handle.get(), response.body};
     std::array<char, CURL_ERROR_SIZE> why{};
     set(CURLOPT_URL, (access_.endpoint + request.target).c_str());
     set(CURLOPT_PROTOCOLS_STR, "http,https");
+    set(CURLOPT_PROXY, "");  // Or else libcurl looks for one in the environment.
+    if (!access_.authority_file.empty()) set(CURLOPT_CAINFO, access_.authority_file.c_str());
     set(CURLOPT_CUSTOMREQUEST, request.method.c_str());
     set(CURLOPT_HTTPHEADER, headers);
     set(CURLOPT_AWS_SIGV4, ("aws:amz:" + access_.region + ":s3").c_str());
     set(CURLOPT_USERNAME, access_.key_id.c_str());
     set(CURLOPT_PASSWORD, access_.secret_key.c_str());
     set(CURLOPT_WRITEFUNCTION, &Receive);
-    set(CURLOPT_WRITEDATA, &response.body);
+    set(CURLOPT_WRITEDATA, &reception);
     set(CURLOPT_XFERINFOFUNCTION, &IsAbandoned);
     set(CURLOPT_XFERINFODATA, &abandoned);
     set(CURLOPT_NOPROGRESS, 0L);
@@ -107,6 +138,8 @@ class S3Client::Connections {
 
     const CURLcode code = curl_easy_perform(handle.get());
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
+    response.tag = HeaderOf(handle.get(), "ETag");
+    response.region = HeaderOf(handle.get(), "x-amz-bucket-region");
     curl_easy_reset(handle.get());
     if (code != CURLE_OK) {
       return Fail(KindOf(code), "{}: {}", access_.endpoint,

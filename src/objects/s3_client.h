@@ -15,7 +15,8 @@ struct S3Access {
   std::string region;
   std::string key_id;
   std::string secret_key;
-  std::string session_token;  // Only for temporary credentials.
+  std::string session_token;   // Only for temporary credentials.
+  std::string authority_file;  // Of the certificates to trust, if not the system's.
 };
 
 class S3Client {
@@ -26,10 +27,13 @@ class S3Client {
     // an equals sign after each of its names. Debian 12's libcurl does none of that.
     std::string target;
     Bytes body;
+    std::string condition;  // A whole header. Such a request is sent at most once.
   };
   struct Response {
     long status = 0;
     std::string body;
+    std::string tag;     // Its ETag.
+    std::string region;  // The bucket's, if the store says.
   };
 
   S3Client(os::Runtime& runtime, S3Access access);

@@ -23,23 +23,33 @@ Failure Refusal(std::string_view what, const S3Client::Response& response) {
   const pugi::xml_node error = document.child("Error");
   const std::string_view code = error.child_value("Code");
   ErrorKind kind = ErrorKind::kInvalid;
-  if (response.status == 404 && code == "NoSuchKey") {
+  if ((response.status == 404 && code == "NoSuchKey") || response.status == 412) {
     kind = ErrorKind::kNotFound;
   } else if (response.status >= 500 && code != "SlowDown") {
     kind = ErrorKind::kUnknown;  // It may come from a proxy, whose request lives on.
   } else if (response.status == 429 || code == "SlowDown" || code == "RequestTimeout" ||
-             code == "OperationAborted" || code == "XAmzContentSHA256Mismatch") {
+             code == "OperationAborted" || code == "ConditionalRequestConflict" ||
+             code == "XAmzContentSHA256Mismatch") {
     kind = ErrorKind::kUnavailable;
   }
+  std::string advice;
+  if (response.status == 301 || code == "AuthorizationHeaderMalformed") {
+    advice = fmt::format(". Set AWS_REGION to the bucket's region{}{}",
+                         response.region.empty() ? "" : ", ", response.region);
+  } else if (code == "ExpiredToken") {
+    advice = ". Run `neap archive set --to` again with fresh credentials";
+  }
   // Other parts of an error can repeat the request, with its session token.
-  return Fail(kind, "cannot {}: HTTP status {}{}", what, response.status,
-              code.empty() ? "" : fmt::format(", {}: {}", code, error.child_value("Message")));
+  return Fail(kind, "cannot {}: HTTP status {}{}{}", what, response.status,
+              code.empty() ? "" : fmt::format(", {}: {}", code, error.child_value("Message")),
+              advice);
 }
 
 class S3Store final : public io::ObjectStore {
  public:
   S3Store(os::Runtime& runtime, std::string bucket, std::string prefix, S3Access access)
       : client_(runtime, std::move(access)),
+        random_(runtime.random()),
         bucket_(std::move(bucket)),
         prefix_(std::move(prefix)) {}
 
@@ -49,9 +59,33 @@ class S3Store final : public io::ObjectStore {
     co_return {};
   }
 
+  // Its bytes are random, so one that arrives late does not bring back the tag of another.
+  Task<Result<std::optional<std::string>>> Reserve(std::string name) override {
+    const std::string what = "reserve " + UrlOf(name);
+    const Bytes unique(fmt::format("{:0{}x}", random_.Next(), kReservationBytes));
+    auto found = co_await Call(what, {"PUT", PathOf(name), unique, "If-None-Match: *"});
+    if (!found && found.error().kind == ErrorKind::kNotFound) {
+      found = co_await Call(what, {"GET", PathOf(name)});
+      if (!found && found.error().kind == ErrorKind::kNotFound)
+        found.error().kind = ErrorKind::kUnavailable;
+      if (found && found->body.size() != kReservationBytes) co_return std::nullopt;
+    }
+    NEAP_CO_TRY(found);
+    if (found->tag.empty())
+      co_return Fail(ErrorKind::kInvalid, "cannot {}: the store gives no ETag", what);
+    co_return std::move(found->tag);
+  }
+
+  Task<Result<>> Fill(std::string name, std::string reservation, Bytes bytes) override {
+    NEAP_CHECK(bytes.size() > kReservationBytes && bytes.size() <= kMostObjectBytes);
+    NEAP_CO_TRY(co_await Call("put " + UrlOf(name),
+                              {"PUT", PathOf(name), std::move(bytes), "If-Match: " + reservation}));
+    co_return {};
+  }
+
   Task<Result<Bytes>> Get(std::string name) override {
-    NEAP_CO_LET(std::string body, co_await Call("get " + UrlOf(name), {"GET", PathOf(name)}));
-    co_return Bytes(std::move(body));
+    NEAP_CO_LET(auto response, co_await Call("get " + UrlOf(name), {"GET", PathOf(name)}));
+    co_return Bytes(std::move(response.body));
   }
 
   Task<Result<Listing>> List(std::string folder) override {
@@ -80,8 +114,7 @@ class S3Store final : public io::ObjectStore {
   }
 
   Task<Result<>> Delete(std::string name) override {
-    const Result<std::string> done =
-        co_await Call("delete " + UrlOf(name), {"DELETE", PathOf(name)});
+    const auto done = co_await Call("delete " + UrlOf(name), {"DELETE", PathOf(name)});
     if (!done && done.error().kind != ErrorKind::kNotFound) co_return Failure(done.error());
     co_return {};
   }
@@ -119,20 +152,20 @@ class S3Store final : public io::ObjectStore {
     return fmt::format("/{}/{}{}", bucket_, prefix_, name);
   }
 
-  Task<Result<std::string>> Call(std::string what, S3Client::Request request) {
+  Task<Result<S3Client::Response>> Call(std::string what, S3Client::Request request) {
     Result<S3Client::Response> response = co_await client_.Send(std::move(request));
     if (!response)
       co_return Fail(response.error().kind, "cannot {}: {}", what, response.error().message);
     if (response->status != 200 && response->status != 204) co_return Refusal(what, *response);
-    co_return std::move(response->body);
+    co_return response;
   }
 
   // A page from some other server must not pass for an empty answer.
   Task<Result<pugi::xml_document>> Query(std::string what, std::string query, std::string root) {
-    NEAP_CO_LET(const std::string body,
+    NEAP_CO_LET(const auto response,
                 co_await Call(what, {"GET", fmt::format("/{}?{}", bucket_, query)}));
     pugi::xml_document document;
-    if (!document.load_buffer(body.data(), body.size()) ||
+    if (!document.load_buffer(response.body.data(), response.body.size()) ||
         document.document_element().name() != root) {
       co_return Fail(ErrorKind::kInvalid, "cannot {}: the endpoint does not answer as S3 does",
                      what);
@@ -141,6 +174,7 @@ class S3Store final : public io::ObjectStore {
   }
 
   S3Client client_;
+  Random& random_;
   const std::string bucket_;
   const std::string prefix_;  // Empty, or with a slash at its end.
 };

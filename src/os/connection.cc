@@ -382,6 +382,19 @@ void Connection::Wrap(Bytes bytes) {
 }
 
 void Connection::Send(Bytes wire) {
+  Make();
+  const bool to_member = guard_ && !guard_->open_to_all();
+  if (!to_member || closing_ || !held_.empty() || !shared_->runtime.about_to_open())
+    return SendNow(std::move(wire));
+  after_turn_ = std::move(wire);
+  shared_->runtime.AfterTurn(*this);
+}
+
+void Connection::Make() {
+  if (!after_turn_.empty()) SendNow(std::exchange(after_turn_, {}));
+}
+
+void Connection::SendNow(Bytes wire) {
   if (wire.empty()) return;
   if (unsent_.empty()) {
     const ssize_t count = send(socket_.get(), wire.data(), wire.size(), MSG_NOSIGNAL);
@@ -421,6 +434,7 @@ void Connection::Flush() {
 }
 
 void Connection::Break(Error why) {
+  Make();
   if (std::exchange(state_, State::kBroken) == State::kBroken) return;
   if (watch_) watch_->Want(0);
   step_.reset();
@@ -439,6 +453,7 @@ void Connection::ReportClosed() {
 }
 
 void Connection::Linger() {
+  Make();
   receiver_ = nullptr;
   const bool useless = state_ == State::kBroken || (state_ != State::kOpen && held_.empty());
   lingers_ = !useless && (unsent_bytes_ > 0 || shared_->lingering < kMostLingering);

@@ -19,7 +19,7 @@ namespace neap::os {
 // inherit that. Empty on failure.
 Descriptor OpenSocket(const SocketAddress& address, io::Audience audience);
 
-class Connection final {
+class Connection final : Runtime::Wakeup {
  public:
   // One for a network.
   struct Shared {
@@ -79,6 +79,8 @@ class Connection final {
   void WrapSome();
   void Wrap(Bytes bytes);
   void Send(Bytes wire);
+  void SendNow(Bytes wire);
+  void Make() override;
   void Flush();
 
   void Break(Error why);
@@ -110,6 +112,7 @@ class Connection final {
   std::list<Bytes> held_;
   std::list<Bytes> unsent_;  // As they go on the wire.
   std::size_t unsent_bytes_ = 0;
+  Bytes after_turn_;  // It counts as sent, and goes before anything else does.
 
   Signal writable_;
   // For the handshake, then for reporting a failure, then for lingering.

@@ -244,6 +244,15 @@ Result<> Custody::Rename(const std::string& from, const std::string& to) {
   return renamed;
 }
 
+Result<> Custody::Link(const std::string& from, const std::string& to) {
+  const Claim claim(*this, {from, to});
+  NEAP_TRY(CheckOwn(to));
+  Result<> linked = folder_.Link(from, to);
+  const Lock lock(mutex_);
+  if (SignatureBytes(to)) own_.try_emplace(to);  // Even a call that fails may have made it.
+  return linked;
+}
+
 Result<> Custody::Remove(const std::string& name) {
   const Claim claim(*this, {name});
   NEAP_TRY(CheckOwn(name));

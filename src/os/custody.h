@@ -51,6 +51,7 @@ class Custody {
   [[nodiscard]] Result<Opened> Open(const std::string& name, int flags);
   [[nodiscard]] Result<std::string> Read(const std::string& name);
   [[nodiscard]] Result<> Rename(const std::string& from, const std::string& to);
+  [[nodiscard]] Result<> Link(const std::string& from, const std::string& to);
   [[nodiscard]] Result<> Remove(const std::string& name);
   // What it first finds in a folder is the user's own. Later it looks for strangers there.
   [[nodiscard]] Result<std::vector<io::FolderEntry>> List(const std::string& name);

@@ -6,20 +6,33 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
+#include <mutex>
 
+#include "base/ids.h"
 #include "base/pages.h"
+#include "os/call_ages.h"
 #include "os/files.h"
+#include "os/ring.h"
 
 namespace neap::os {
 namespace {
 
 namespace fs = std::filesystem;
 
+// Of the files that are open only for reading, on all disks.
+std::atomic<std::uint64_t> open_bytes;  // NOLINT(*-avoid-non-const-global-variables)
+
+// In a ring, a read through the page cache copies on the loop's thread.
+constexpr std::size_t kMostRingBytes = 512 * kKiB;
+
 struct Threads {
-  explicit Threads(Runtime& runtime)
-      : commit(runtime.AddPool("commit", 4)),
+  Threads(Runtime& runtime, std::uint64_t memory)
+      : loop(runtime),
+        memory_bytes(memory),
+        commit(runtime.AddPool("commit", 4, Urgency::kCritical)),
         read(runtime.AddPool("read", std::clamp<std::size_t>(4 * CoreCount(), 4, 32))),
         bulk(runtime.AddPool("bulk", std::clamp<std::size_t>(2 * CoreCount(), 4, 16),
                              Urgency::kBackground)),
@@ -31,6 +44,9 @@ struct Threads {
     return lane == io::Lane::kRead ? read : bulk;
   }
 
+  Runtime& loop;
+  std::uint64_t memory_bytes;
+  std::shared_ptr<CallAges> in_rings = std::make_shared<CallAges>();
   ThreadPool& commit;
   ThreadPool& read;
   ThreadPool& bulk;
@@ -46,31 +62,44 @@ using Root = std::shared_ptr<Custody>;
 
 class File final : public io::File, public std::enable_shared_from_this<File> {
  public:
-  File(Threads threads, Custody::Opened opened, Root root, std::string name)
-      : threads_(threads),
+  File(Threads threads, Custody::Opened opened, Root root, std::string name, bool read_only)
+      : threads_(std::move(threads)),
+        read_only_(read_only),
         opened_(std::move(opened)),
         root_(std::move(root)),
-        name_(std::move(name)) {}
+        name_(std::move(name)) {
+    struct stat status {};
+    if (!read_only_ || fstat(descriptor_.get(), &status) != 0) return;
+    counted_bytes_ = status.st_size;
+    open_bytes += counted_bytes_;
+    if (outgrown()) OpenDirect();
+  }
 
   // Closing a removed file frees its blocks, which takes too long for the loop.
   ~File() override {
-    struct stat status{};
+    open_bytes -= counted_bytes_;
+    direct_ = {};
+    struct stat status {};
     if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
     auto last = std::make_shared<Descriptor>(std::move(descriptor_));
     threads_.removals.Submit([last] { *last = {}; }, [] {});
   }
 
   Task<Result<Bytes>> Read(std::uint64_t offset, std::size_t size, io::Lane lane) override {
-    return threads_.For(lane).Await([self = shared_from_this(), offset, size, lane] {
-      if (lane == io::Lane::kCold || lane == io::Lane::kDevice) {
-        std::optional<Result<Bytes>> direct = self->ReadDirect(offset, size);
-        if (direct && (*direct || lane == io::Lane::kDevice)) return *std::move(direct);
-      }
-      return self->ReadNow(offset, size);
-    });
+    return lane == io::Lane::kRead && size <= kMostRingBytes
+               ? ReadPromptly(shared_from_this(), offset, size)
+               : ReadOnThread(offset, size, lane);
+  }
+
+  Task<std::optional<Bytes>> TryRead(io::Runtime& loop, std::uint64_t offset,
+                                     std::size_t size) override {
+    const Tried tried = co_await ReadInRing(dynamic_cast<Runtime&>(loop), offset, size);
+    co_return tried&&* tried ? std::optional(**tried) : std::nullopt;
   }
 
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
+    // To ask is to have the kernel find pages for them, and start reading.
+    if (outgrown() && direct_unit_ != 0) return std::nullopt;
     auto buffer = Allocate(size);
     const iovec target{buffer.get(), size};
     const ssize_t count = preadv2(descriptor_.get(), &target, 1, offset, RWF_NOWAIT);
@@ -98,7 +127,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   Task<std::uint64_t> Cut(std::uint64_t bytes) override {
     return threads_.removals.Await([self = shared_from_this(), bytes]() -> std::uint64_t {
       const int file = self->descriptor_.get();
-      struct stat status{};
+      struct stat status {};
       if (fstat(file, &status) != 0 || status.st_nlink > 0 || !self->OpenOnlyHere()) return 0;
       const std::uint64_t size = status.st_size;
       // A cut inside a page would have the rest of that page written as zeros.
@@ -114,6 +143,65 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
  private:
+  // Absent if the read has to be made in another way.
+  using Tried = std::optional<Result<Bytes>>;
+
+  // Whole units of a file, which cover the bytes that are wanted.
+  struct Span {
+    Span(std::uint64_t from, std::size_t size, std::size_t unit)
+        : lead(from % unit), offset(from - lead), whole((lead + size + unit - 1) / unit * unit) {}
+
+    std::size_t lead;
+    std::uint64_t offset;
+    std::size_t whole;
+  };
+
+  [[nodiscard]] bool outgrown() const { return open_bytes / 2 > threads_.memory_bytes; }
+
+  static Task<Result<Bytes>> ReadPromptly(std::shared_ptr<File> self, std::uint64_t offset,
+                                          std::size_t size) {
+    if (Tried tried = co_await self->ReadInRing(self->threads_.loop, offset, size)) {
+      co_return *std::move(tried);
+    }
+    co_return co_await self->ReadOnThread(offset, size, io::Lane::kRead);
+  }
+
+  Task<Tried> ReadInRing(Runtime& loop, std::uint64_t offset, std::size_t size) {
+    Ring* const ring = loop.ring();
+    const bool direct = outgrown() && !never_direct_;
+    // Opening may wait for the disk, so a thread does that.
+    if (ring == nullptr || (direct && direct_unit_ == 0)) co_return std::nullopt;
+    const Span span(offset, size, direct ? direct_unit_.load() : 1);
+    const std::shared_ptr<char> buffer = AllocatePages(span.whole);
+    const Promise<int> outcome;
+    ring->Add({(direct ? direct_ : descriptor_).get(),
+               span.offset,
+               {buffer.get(), span.whole},
+               [self = shared_from_this(), buffer, outcome,
+                call = threads_.in_rings->Begin()](int count) {
+                 self->threads_.in_rings->End(call);
+                 outcome.Set(count);
+               }});
+    const int count = co_await outcome.Get();
+    if (std::cmp_greater_equal(count, span.lead + size)) {
+      co_return Bytes(buffer, {buffer.get() + span.lead, size});
+    }
+    // Any other error may be the ring's own, and must not condemn the file.
+    if (count != -EIO) co_return std::nullopt;
+    errno = EIO;
+    co_return Refused("read", path_);
+  }
+
+  Task<Result<Bytes>> ReadOnThread(std::uint64_t offset, std::size_t size, io::Lane lane) {
+    const bool direct = lane == io::Lane::kCold || lane == io::Lane::kDevice ||
+                        (lane == io::Lane::kRead && outgrown());
+    return threads_.For(lane).Await([self = shared_from_this(), offset, size, lane, direct] {
+      Tried tried = direct ? self->ReadDirect(offset, size) : std::nullopt;
+      if (tried && (*tried || lane == io::Lane::kDevice)) return *std::move(tried);
+      return self->ReadNow(offset, size);
+    });
+  }
+
   // The kernel grants a write lease only on a file that nobody else has open or mapped.
   [[nodiscard]] bool OpenOnlyHere() const {
     // If the lease is broken in its short life the signal would be SIGIO, which kills.
@@ -140,20 +228,43 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     return Bytes(std::move(buffer), bytes);
   }
 
-  // Absent if the file system can't bypass the page cache. Others may be reading through
-  // `descriptor_`, so its flags must stay as they are.
-  [[nodiscard]] std::optional<Result<Bytes>> ReadDirect(std::uint64_t offset,
-                                                        std::size_t size) const {
-    const Descriptor direct(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
-                                 O_RDONLY | O_DIRECT | O_CLOEXEC));
-    struct stat status{};
+  // Others may be reading through `descriptor_`, so its flags must stay as they are.
+  [[nodiscard]] Descriptor Reopen() const {
+    return Descriptor(open(fmt::format("/proc/self/fd/{}", descriptor_.get()).c_str(),
+                           O_RDONLY | O_DIRECT | O_CLOEXEC));
+  }
+
+  void OpenDirect() {
+    if (direct_unit_ != 0 || never_direct_) return;
+    const std::lock_guard lock(opening_);
+    if (direct_) return;
+    direct_ = Reopen();
+    never_direct_ = !direct_ && errno != EMFILE && errno != ENFILE;
+    if (!direct_) return;
+    std::size_t unit = kPageBytes;
+#ifdef STATX_DIOALIGN
+    struct statx status {};
+    if (statx(direct_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+        status.stx_dio_offset_align != 0) {
+      unit = status.stx_dio_offset_align;
+    }
+#endif
+    direct_unit_ = unit;
+  }
+
+  // Absent if the file system can't bypass the page cache.
+  [[nodiscard]] Tried ReadDirect(std::uint64_t offset, std::size_t size) {
+    OpenDirect();
+    // A second descriptor that stayed open would keep Cut from freeing anything.
+    const Descriptor passing = read_only_ ? Descriptor() : Reopen();
+    const Descriptor& direct = direct_unit_ != 0 ? direct_ : passing;
+    struct stat status {};
     if (!direct || fstat(direct.get(), &status) != 0) return std::nullopt;
     if (std::cmp_greater_equal(offset, status.st_size)) return Bytes();
     size = std::min<std::uint64_t>(size, status.st_size - offset);
-    const std::size_t lead = offset % kPageBytes;
-    const std::size_t whole = (lead + size + kPageBytes - 1) / kPageBytes * kPageBytes;
+    const auto [lead, start, whole] = Span(offset, size, kPageBytes);
     std::shared_ptr<char> pages = AllocatePages(whole);
-    const ssize_t count = pread(direct.get(), pages.get(), whole, offset - lead);
+    const ssize_t count = pread(direct.get(), pages.get(), whole, start);
     if (count < 0 && errno != EINVAL) return Refused("read", path_);
     if (std::cmp_less(count, lead + size)) return std::nullopt;
     const std::string_view bytes(pages.get() + lead, size);
@@ -198,11 +309,19 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   }
 
   const Threads threads_;
+  const bool read_only_;
   Custody::Opened opened_;
   Descriptor& descriptor_ = opened_.descriptor;
   const Root root_;
   const std::string name_;
   const std::string path_ = root_->folder().Full(name_);
+  std::uint64_t counted_bytes_ = 0;  // In `open_bytes`.
+
+  // The same file, past the page cache. It may be used once its unit is set.
+  std::mutex opening_;
+  Descriptor direct_;
+  std::atomic<std::size_t> direct_unit_ = 0;  // What its reads must be multiples of.
+  std::atomic<bool> never_direct_ = !read_only_;
 };
 
 struct Locked {
@@ -243,8 +362,9 @@ Result<std::optional<Locked>> Relocate(const Custody& custody) {
 
 class Disk final : public io::Disk {
  public:
-  Disk(Runtime& runtime, Locked locked, std::optional<Subfolder> watched)
-      : threads_(runtime), locked_(std::move(locked)), watched_(std::move(watched)) {}
+  Disk(Runtime& runtime, Locked locked, std::optional<Subfolder> watched,
+       std::uint64_t memory_bytes)
+      : threads_(runtime, memory_bytes), locked_(std::move(locked)), watched_(std::move(watched)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
     return OpenFile(threads_.names, std::move(path), O_RDWR | O_CREAT | O_EXCL);
@@ -272,8 +392,7 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Link(std::string from, std::string to) override {
-    return threads_.names.Await(
-        [root = locked_.root, from, to] { return root->folder().Link(from, to); });
+    return threads_.names.Await([root = locked_.root, from, to] { return root->Link(from, to); });
   }
 
   Task<Result<>> Remove(std::string path) override {
@@ -296,7 +415,7 @@ class Disk final : public io::Disk {
   Task<Result<io::DiskSpace>> Space() override {
     return threads_.names.Await(
         [root = locked_.root->folder().path().native()]() -> Result<io::DiskSpace> {
-          struct statvfs status{};
+          struct statvfs status {};
           if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
           return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
                                status.f_favail, status.f_files};
@@ -304,7 +423,8 @@ class Disk final : public io::Disk {
   }
 
   [[nodiscard]] Oldest OldestCalls() const override {
-    return {std::max(threads_.commit.OldestWork(), threads_.read.OldestWork()),
+    return {std::max({threads_.commit.OldestWork(), threads_.read.OldestWork(),
+                      threads_.in_rings->Oldest()}),
             std::max({threads_.bulk.OldestWork(), threads_.names.OldestWork(),
                       threads_.removals.OldestWork()})};
   }
@@ -327,7 +447,7 @@ class Disk final : public io::Disk {
     return pool.Await([threads = threads_, root = locked_.root, path = std::move(path),
                        flags]() -> Result<std::shared_ptr<io::File>> {
       NEAP_LET(Custody::Opened file, root->Open(path, flags));
-      return std::make_shared<File>(threads, std::move(file), root, path);
+      return std::make_shared<File>(threads, std::move(file), root, path, flags == O_RDONLY);
     });
   }
 
@@ -339,10 +459,10 @@ class Disk final : public io::Disk {
 }  // namespace
 
 Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder,
-                                           const Signing& signing,
-                                           std::optional<Subfolder> watched) {
+                                           const Signing& signing, std::optional<Subfolder> watched,
+                                           std::uint64_t memory_bytes) {
   NEAP_LET(Locked locked, Lock(folder, signing));
-  return std::make_unique<Disk>(runtime, std::move(locked), std::move(watched));
+  return std::make_unique<Disk>(runtime, std::move(locked), std::move(watched), memory_bytes);
 }
 
 }  // namespace neap::os

@@ -6,6 +6,8 @@
 
 #include <chrono>
 
+#include "os/polling.h"
+
 namespace neap::os {
 namespace {
 
@@ -19,7 +21,7 @@ void Door::BeginToShut() {
   }
 }
 
-void Door::FinishShutting() { WaitWhile(kAwaited); }
+void Door::FinishShutting(Polling* polling) { WaitWhile(kAwaited, polling); }
 
 void Door::Open() {
   if (Change(kShut, kOpen)) return;
@@ -32,10 +34,10 @@ void Door::Seal() {
   Wake();
 }
 
-bool Door::Enter() {
+bool Door::Enter(Polling* polling) {
   while (!Change(kOpen, kVisited)) {
     if (Change(kShut, kKnocked)) {
-      WaitWhile(kKnocked);
+      WaitWhile(kKnocked, polling);
       return state_ != kSealed;
     }
     if (state_ == kSealed) return false;
@@ -49,12 +51,14 @@ void Door::Leave() {
   Wake();
 }
 
-void Door::WaitWhile(State state) {
+void Door::WaitWhile(State state, Polling* polling) {
   if (state_ != state) return;
   const auto sleep_at = std::chrono::steady_clock::now() + kSpinTime;
   while (std::chrono::steady_clock::now() < sleep_at) {
     if (state_ != state) return;
   }
+  if (polling != nullptr) polling->ForRunningThread([&] { return state_ != state; });
+  if (state_ != state) return;
   ++sleepers_;
   while (state_ == state) syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, state, nullptr);
   --sleepers_;

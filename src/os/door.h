@@ -9,18 +9,20 @@
 
 namespace neap::os {
 
-// It begins shut.
+class Polling;
+
+// It begins shut. Each side must wait for the other to wake, so they had better poll if they may.
 class alignas(64) Door {
  public:
   // For the loop. Shutting has two steps, so that the visitors of many doors leave together.
   void BeginToShut();
-  void FinishShutting();
+  void FinishShutting(Polling* polling = nullptr);
   void Open();
   // While it is shut. Nobody gets in again.
   void Seal();
 
   // For the visitor. Enter waits for the door to open, and returns false if it has been sealed.
-  [[nodiscard]] bool Enter();
+  [[nodiscard]] bool Enter(Polling* polling = nullptr);
   void Leave();
   [[nodiscard]] bool awaited() const { return state_.load(std::memory_order_relaxed) == kAwaited; }
 
@@ -35,7 +37,7 @@ class alignas(64) Door {
   };
 
   bool Change(State from, State to) { return state_.compare_exchange_strong(from, to); }
-  void WaitWhile(State state);
+  void WaitWhile(State state, Polling* polling);
   void Wake();
 
   std::atomic<State> state_ = kShut;

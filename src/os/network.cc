@@ -102,7 +102,7 @@ Network::Network(Runtime& runtime, Access access, Keyring keyring)
 
 Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
                                                       Accept accept) {
-  NEAP_LET(Descriptor socket, Bind(address, audience));
+  NEAP_LET(Descriptor socket, Bind(access_.ListenAddress(address), audience));
   return std::make_unique<Listener>(*this, std::move(socket), audience, UsesTls(address, audience),
                                     std::move(accept));
 }
@@ -110,6 +110,13 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
   return Connection::Dial(shared_, address, audience,
                           keyring_.MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
+}
+
+std::unique_ptr<io::Stream> Network::DialOutside(const Address& address,
+                                                 const std::optional<std::string>& authorities) {
+  const std::string host = SplitAddress(address).value_or(HostPort{}).host;
+  return Connection::Dial(shared_, address, io::Audience::kTenants,
+                          authorities ? MakeOutsideGuard(host, *authorities) : nullptr);
 }
 
 Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {

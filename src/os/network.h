@@ -23,6 +23,8 @@ class Network final : public io::Network {
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
                                                Accept accept) override;
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
+  std::unique_ptr<io::Stream> DialOutside(const Address& address,
+                                          const std::optional<std::string>& authorities) override;
   Result<std::unique_ptr<io::Annex>> OpenAnnex() override;
 
   // To a server that is not a node, such as etcd. With TLS, both sides show their certificates.

@@ -7,15 +7,11 @@
 
 #include "base/check.h"
 #include "os/cgroup.h"
+#include "os/clocks.h"
+#include "os/ring.h"
 
 namespace neap::os {
 namespace {
-
-Duration ReadClock(clockid_t clock) {
-  timespec now{};
-  clock_gettime(clock, &now);
-  return std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec / 1000);
-}
 
 Duration RunLap(Duration due, Duration work) {
   std::this_thread::sleep_for(due - ReadClock(CLOCK_BOOTTIME));
@@ -69,6 +65,15 @@ Runtime::Runtime(Descriptors descriptors)
 
 Runtime::~Runtime() {
   for (ThreadPool& pool : pools_) pool.Stop();
+  ring_.reset();
+}
+
+Ring* Runtime::ring() {
+  if (!ring_ && Now() >= open_ring_after_) {
+    ring_ = Ring::Open(*this);
+    open_ring_after_ = Now() + 1min;  // The process may only be out of descriptors.
+  }
+  return ring_.get();
 }
 
 void Runtime::Run(Task<> task) {
@@ -76,6 +81,7 @@ void Runtime::Run(Task<> task) {
   scope.Spawn(std::move(task));
   RunReady();
   while (!scope.empty()) Turn();
+  MakeWakeups();
 }
 
 Uptime Runtime::Now() const { return Uptime(ReadClock(CLOCK_BOOTTIME)); }
@@ -87,7 +93,7 @@ Duration Runtime::Unadjusted() const {
   return ReadClock(CLOCK_MONOTONIC_RAW) + suspended;
 }
 
-Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID); }
+Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID) - polling_.spent(); }
 
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
   if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
@@ -110,21 +116,59 @@ ThreadPool& Runtime::AddPool(std::string name, std::size_t max_threads, Urgency 
 }
 
 void Runtime::Post(Callback callback) {
-  std::unique_lock lock(mutex_);
+  Enqueue(std::move(callback));
+  Wake();
+}
+
+void Runtime::Enqueue(Callback callback) {
+  const std::lock_guard lock(mutex_);
   posted_.push_back(std::move(callback));
-  const bool first = posted_.size() == 1;
-  lock.unlock();
-  if (first) eventfd_write(doorbell_.get(), 1);
+  has_posted_ = true;
+}
+
+void Runtime::Wake() {
+  if (has_posted_ && asleep_ && asleep_.exchange(false)) eventfd_write(doorbell_.get(), 1);
+}
+
+void Runtime::MakeWakeups() {
+  while (!wakeups_.empty()) {
+    Wakeup& wakeup = wakeups_.front();
+    wakeups_.pop_front();
+    wakeup.Make();
+  }
 }
 
 int Runtime::AwaitEvents() {
-  const bool busy = timers_.has_immediate();
-  if (!busy) ArmAlarm();
   for (Door* door : doors_) door->Open();
-  const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), busy ? 0 : -1);
-  NEAP_CHECK(count >= 0 || errno == EINTR);
+  MakeWakeups();
+  const int count = timers_.has_immediate() || has_posted_ ? ReadEvents(0) : Idle();
   for (Door* door : doors_) door->BeginToShut();
-  for (Door* door : doors_) door->FinishShutting();
+  for (Door* door : doors_) door->FinishShutting(polling());
+  return count;
+}
+
+int Runtime::ReadEvents(int timeout_ms) {
+  const int count = epoll_wait(epoll_.get(), events_.data(), events_.size(), timeout_ms);
+  NEAP_CHECK(count >= 0 || errno == EINTR);
+  return count;
+}
+
+int Runtime::Idle() {
+  const bool may_poll = may_poll_;
+  const Uptime due = timers_.next_deadline().value_or(Uptime::max());
+  int count = 0;
+  const auto ready = [&] {
+    const bool called = has_posted_ || Now() >= due;
+    count = ReadEvents(0);
+    return called || count != 0;
+  };
+  if (may_poll && polling_.Until(ready)) return count;
+
+  ArmAlarm();
+  asleep_ = true;
+  count = ReadEvents(has_posted_ ? 0 : -1);
+  asleep_ = false;
+  if (may_poll) polling_.OnWoken();
   return count;
 }
 
@@ -165,7 +209,9 @@ void Runtime::ArmAlarm() {
 }
 
 void Runtime::RunPosted() {
+  if (!has_posted_) return;
   std::unique_lock lock(mutex_);
+  has_posted_ = false;
   std::vector<Callback> callbacks = std::exchange(posted_, {});
   lock.unlock();
   for (Callback& callback : callbacks) {

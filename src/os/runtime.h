@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <list>
@@ -17,10 +18,13 @@
 #include "io/runtime.h"
 #include "os/descriptor.h"
 #include "os/door.h"
+#include "os/polling.h"
 #include "os/thread_pool.h"
 #include "os/timers.h"
 
 namespace neap::os {
+
+class Ring;
 
 // The cores that this process may use.
 [[nodiscard]] std::size_t CoreCount();
@@ -33,6 +37,17 @@ class Runtime final : public io::Runtime {
     Descriptor epoll;
     Descriptor alarm;
     Descriptor doorbell;
+  };
+
+  // A system call that wakes another thread or process. That can take longer than the whole of a
+  // turn, so a loop with doors makes it once they are open again. It must call nobody back, and
+  // change nothing that a visitor reads.
+  class Wakeup : public internal::Linked {
+   public:
+    virtual void Make() = 0;
+
+   protected:
+    ~Wakeup() = default;
   };
 
   Runtime();
@@ -64,11 +79,28 @@ class Runtime final : public io::Runtime {
   ThreadPool& AddPool(std::string name, std::size_t max_threads,
                       Urgency urgency = Urgency::kPrompt);
 
+  // From now on it polls while it is busy, as do its annexes and the threads that commit for it.
+  void AllowPolling() { may_poll_ = true; }
+  [[nodiscard]] bool may_poll() const { return may_poll_; }
+  [[nodiscard]] Polling* polling() { return may_poll_ ? &polling_ : nullptr; }
+
+  // It is opened when it is first needed. Null while the kernel refuses one.
+  [[nodiscard]] Ring* ring();
+
   // From each wake-up until the loop next asks for events.
   [[nodiscard]] const Histogram& turn_times() const { return turn_times_; }
 
-  // Has the loop call `callback`. The only method that other threads may use.
+  // Other threads may use only these three. Post has the loop call `callback`, and is the other two
+  // together.
   void Post(Callback callback);
+  void Enqueue(Callback callback);
+  void Wake();
+
+  // Whether the turn is in its last part, and has doors to open.
+  [[nodiscard]] bool about_to_open() const { return timers_.in_last() && !doors_.empty(); }
+  void AfterTurn(Wakeup& wakeup) {
+    if (!wakeup.is_linked()) wakeups_.push_back(wakeup);
+  }
 
   // It is open only while the loop waits for events.
   void AddDoor(Door& door) { doors_.push_back(&door); }
@@ -78,7 +110,10 @@ class Runtime final : public io::Runtime {
   friend class Watch;
 
   void Turn();
+  void MakeWakeups();
   int AwaitEvents();
+  int ReadEvents(int timeout_ms);
+  int Idle();
   void ArmAlarm();
   void RunPosted();
 
@@ -93,9 +128,18 @@ class Runtime final : public io::Runtime {
   Timers timers_;
   Histogram turn_times_;
   std::vector<Door*> doors_;
+  std::unique_ptr<Ring> ring_;
+  Uptime open_ring_after_ = Uptime::min();
+  internal::LinkedList<Wakeup> wakeups_;
+
+  std::atomic<bool> may_poll_ = false;
+  Polling polling_;
 
   std::mutex mutex_;
   std::vector<Callback> posted_;
+  // Each side sets its own before it reads the other's, so the loop never sleeps through a post.
+  std::atomic<bool> has_posted_ = false;
+  std::atomic<bool> asleep_ = false;
 
   ThreadPool& compute_;
   ThreadPool& laps_{AddPool("laps", 1)};

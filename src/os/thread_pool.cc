@@ -34,9 +34,10 @@ void ThreadPool::Submit(Callback work, Callback done) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
   jobs_.push_back({std::move(work), std::move(done)});
+  has_jobs_ = true;
   const std::size_t wanted = std::min(busy_since_.size() + jobs_.size(), max_threads_);
-  lock.unlock();
   if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
+  lock.unlock();
   changed_.notify_one();
 }
 
@@ -52,15 +53,20 @@ void ThreadPool::Serve() {
   const sched_param none{};
   if (urgency_ == Urgency::kBackground) pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
 
-  while (true) {
+  const bool critical = urgency_ == Urgency::kCritical;
+  for (Polling polling;;) {
+    const bool in_vain =
+        critical && runtime_.may_poll() && !polling.Until([this] { return has_jobs_.load(); });
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
     if (stopping_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    has_jobs_ = !jobs_.empty();
     const auto began = busy_since_.emplace_back(std::chrono::steady_clock::now());
     lock.unlock();
 
+    if (in_vain) polling.OnWoken();
     job.work();
 
     // Idle before the loop hears of it, or a job that follows this one would start a new thread.

@@ -2,6 +2,7 @@
 // idle process has none.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <cstddef>
@@ -25,7 +26,8 @@ void BeginThread(const std::string& name);
 
 // A thread that wakes for background work does not interrupt the one that is running on its core,
 // which is often the loop that woke it. It gets the same share of the core in the long run.
-enum class Urgency : std::uint8_t { kPrompt, kBackground };
+// Every write waits for the critical kind.
+enum class Urgency : std::uint8_t { kCritical, kPrompt, kBackground };
 
 class ThreadPool {
  public:
@@ -38,6 +40,7 @@ class ThreadPool {
   void Stop();
 
   // Runs `work` on one of the threads, then `done` on the loop. Both are destroyed on the loop.
+  // Any thread may call this.
   void Submit(Callback work, Callback done);
 
   // Returns `work()`. The work outlives a cancelled caller, so it must own all that it touches.
@@ -70,6 +73,7 @@ class ThreadPool {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Job> jobs_;
+  std::atomic<bool> has_jobs_ = false;                             // For a thread that polls.
   std::vector<std::chrono::steady_clock::time_point> busy_since_;  // The earliest first.
   bool stopping_ = false;
 };

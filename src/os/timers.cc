@@ -38,11 +38,13 @@ void Timers::RunDue(Uptime now) {
 }
 
 void Timers::RunImmediate() {
-  for (std::vector<Id>* const list : {&immediate_, &last_}) {
+  for (std::vector<Id>* const list : {&immediate_, &last_, &last_}) {
+    in_last_ = list == &last_;
     firing_.swap(*list);
     for (const Id id : firing_) Fire(id);
     firing_.clear();
   }
+  in_last_ = false;
 }
 
 Timers::Id Timers::Allocate(Callback callback) {

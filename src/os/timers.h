@@ -21,12 +21,14 @@ class Timers {
   void Cancel(Id id);
 
   [[nodiscard]] bool has_immediate() const { return !immediate_.empty() || !last_.empty(); }
+  // Whether it is calling the last ones.
+  [[nodiscard]] bool in_last() const { return in_last_; }
   [[nodiscard]] std::optional<Uptime> next_deadline() const;
 
   // Calls those due by `now`, earliest first.
   void RunDue(Uptime now);
-  // Calls the immediate ones in order, and then the last ones. Any that are added to a list once
-  // it has begun wait for the next call.
+  // Calls the immediate ones in order, then the last ones, and then the last ones that those have
+  // added. Any others that are added meanwhile wait for the next call.
   void RunImmediate();
 
  private:
@@ -55,6 +57,7 @@ class Timers {
   std::vector<Id> immediate_;
   std::vector<Id> last_;
   std::vector<Id> firing_;
+  bool in_last_ = false;
 };
 
 }  // namespace neap::os

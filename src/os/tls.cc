@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "os/address.h"
 #include "os/credentials.h"
 
 namespace neap::os {
@@ -91,6 +92,13 @@ class TlsGuard final : public Guard {
     (side == Side::kDialer ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
   }
 
+  // The other side is no member, so its certificate must name it.
+  void ExpectOutsider(const std::string& host) {
+    outside_ = true;
+    NEAP_CHECK(SSL_set1_host(session_.get(), host.c_str()) == 1);
+    if (!IsIpAddress(host)) SSL_set_tlsext_host_name(session_.get(), host.c_str());
+  }
+
   Result<std::string_view> Unwrap(std::string_view wire, std::span<char> scratch,
                                   std::string& reply) override {
     wire_ = {wire, &reply};
@@ -163,6 +171,10 @@ class TlsGuard final : public Guard {
     if (verified == X509_V_ERR_CERT_HAS_EXPIRED) {
       return Fail(ErrorKind::kInvalid, "the other side's certificate has ended, by this clock");
     }
+    if (verified != X509_V_OK && outside_) {
+      return Fail(ErrorKind::kInvalid, "its certificate is not trusted: {}",
+                  X509_verify_cert_error_string(verified));
+    }
     if (verified != X509_V_OK) {
       return Fail(ErrorKind::kInvalid, "the other side has another cluster's credentials");
     }
@@ -172,6 +184,7 @@ class TlsGuard final : public Guard {
   Wire wire_;
   Owned<SSL, SSL_free> session_;
   bool established_ = false;
+  bool outside_ = false;
   int key_updates_ = 0;
 };
 
@@ -236,6 +249,23 @@ std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {
   if (anyone) return std::make_unique<TlsGuard>(context_.get(), side, SSL_VERIFY_NONE, Instant{});
   return std::make_unique<TlsGuard>(
       context_.get(), side, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, JudgingTime(ends()));
+}
+
+std::unique_ptr<Guard> MakeOutsideGuard(const std::string& host, const std::string& authorities) {
+  const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+  NEAP_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  if (authorities.empty()) SSL_CTX_set_default_verify_paths(context.get());
+  const Owned<BIO, BIO_free_all> text(BIO_new_mem_buf(authorities.c_str(), -1));
+  while (X509* const read = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)) {
+    const Owned<X509, X509_free> certificate(read);
+    X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), read);
+  }
+  ERR_clear_error();
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  auto guard = std::make_unique<TlsGuard>(context.get(), Side::kDialer, SSL_VERIFY_PEER, now);
+  guard->ExpectOutsider(host);
+  return guard;
 }
 
 }  // namespace neap::os

@@ -25,6 +25,7 @@ class StoredSource final : public table::Source {
   [[nodiscard]] std::optional<Bytes> Glance(std::uint64_t offset, std::size_t size) const override {
     return file_->Glance(offset, size);
   }
+  [[nodiscard]] std::shared_ptr<io::File> Lend() const override { return file_->Lend(); }
   [[nodiscard]] std::optional<FileId> id() const override { return info_.id; }
   void ReportDamage() override { store_.ReportDamage(db_, info_.id); }
 

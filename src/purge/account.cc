@@ -153,6 +153,10 @@ Instant Account::Reached(const NodeName& host) const {
   return LessLeaps(least);
 }
 
+Instant Account::Through(Bound apart) const {
+  return std::min(Through(), LessLeaps(Proved({.place = apart.place, .through = apart.through})));
+}
+
 std::vector<Line> Account::Behind(Instant target) const {
   std::vector<Line> behind = lines_;
   if (target == undated_) return behind;

@@ -63,6 +63,9 @@ class Account {
   // Whatever was deleted, overwritten or expired before this time is on no holder, or not on one.
   // It is kUnknown unless each place has been measured.
   [[nodiscard]] Instant Through() const;
+  // The same for every holder and a place that is on none.
+  [[nodiscard]] Instant Through(Bound apart) const;
+  [[nodiscard]] Instant TimeOfDay(Instant time) const { return setback_.TimeOfDay(time); }
   [[nodiscard]] Instant Through(const NodeName& host) const;
   [[nodiscard]] std::vector<Line> Unmeasured() const;
   // The same two, with the noted times for what has not been. They are history, and no claim.

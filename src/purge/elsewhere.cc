@@ -5,9 +5,21 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "catalog/partitions.h"
+#include "purge/kept_by_import.h"
 
 namespace neap::purge {
 namespace {
+
+// Partitions answer for each other's namesakes, and are named as their whole.
+std::string_view NameOf(const catalog::Database& record) { return catalog::WholeName(record.name); }
+
+template <class T, class Key = std::identity>
+void AddMissing(std::vector<T>& to, const std::vector<T>& from, Key key = {}) {
+  for (const T& each : from) {
+    if (std::ranges::find(to, key(each), key) == to.end()) to.push_back(each);
+  }
+}
 
 void AddHosts(std::vector<NodeName>& hosts, const std::vector<catalog::Holder>& holders) {
   for (const catalog::Holder& holder : holders) {
@@ -26,6 +38,22 @@ void AddRemoved(Elsewhere& elsewhere, const catalog::Database& record) {
 }
 
 }  // namespace
+
+void Elsewhere::Add(const Elsewhere& other) {
+  AddMissing(copies, other.copies);
+  more_copies = std::max(more_copies, other.more_copies);
+  AddMissing(removed_hosts, other.removed_hosts);
+  AddMissing(namesake_hosts, other.namesake_hosts);
+  AddMissing(backups, other.backups,
+             [](const catalog::Backup& backup) { return std::tie(backup.database, backup.place); });
+  former_folders.insert(other.former_folders.begin(), other.former_folders.end());
+  AddMissing(archived, other.archived, [](const Archived& one) { return one.id; });
+  destroyed_backups.insert(other.destroyed_backups.begin(), other.destroyed_backups.end());
+  AddMissing(strays, other.strays);
+  AddMissing(unknown, other.unknown);
+  unread.insert(other.unread.begin(), other.unread.end());
+  more_unread = more_unread || other.more_unread;
+}
 
 std::vector<std::string> Elsewhere::Clauses() const {
   std::vector<std::string> clauses;
@@ -53,9 +81,16 @@ std::vector<std::string> Elsewhere::Clauses() const {
     clauses.push_back(fmt::format("{} was backed up to {}, last at {}", backup.database,
                                   backup.place, FormatTime(backup.begun)));
   }
+  for (const Archived& one : archived) clauses.push_back(one.Clause());
   clauses.insert(clauses.end(), strays.begin(), strays.end());
   clauses.insert(clauses.end(), unknown.begin(), unknown.end());
   return clauses;
+}
+
+std::string Elsewhere::OperatorsWord() const {
+  if (destroyed_backups.empty()) return "";
+  return fmt::format("On an operator's word, these backups have been destroyed: {}.\n",
+                     fmt::join(destroyed_backups, ", "));
 }
 
 bool Lingers(const catalog::Database& record) {
@@ -72,14 +107,19 @@ void Kinship::Add(const catalog::Database& record, bool in_catalog) {
   if (!Lingers(record)) {
     erased_by_seed_[own].push_back(&record);
     for (const std::uint64_t seed : record.templates) erased_by_seed_[seed].push_back(&record);
-    return erased_by_name_[record.name].push_back(&record);
+    return erased_by_name_[NameOf(record)].push_back(&record);
   }
   if (!in_catalog) return strays_.push_back(&record);
   by_seed_[record.settings.identity.phase_seed].push_back(&record);
   for (const std::uint64_t seed : record.templates) {
     if (seed != record.settings.identity.phase_seed) by_seed_[seed].push_back(&record);
   }
-  if (record.dropped) dropped_by_name_[record.name].push_back(&record);
+  if (record.dropped) dropped_by_name_[NameOf(record)].push_back(&record);
+}
+
+void Kinship::AddDroppedChild(const catalog::Database& child, const catalog::Database& first) {
+  (Lingers(child) ? by_seed_ : erased_by_seed_)[first.settings.identity.phase_seed].push_back(
+      &child);
 }
 
 void Kinship::Add(catalog::Backup backup) {
@@ -92,6 +132,8 @@ void Kinship::Add(catalog::Backup backup) {
 
 void Kinship::Add(Unread unread) { unread_.push_back(std::move(unread)); }
 
+void Kinship::Add(Archived archived) { archived_.emplace(archived.id, std::move(archived)); }
+
 void Kinship::AddUncounted(DbId id, NodeName host) { uncounted_.emplace(id, std::move(host)); }
 
 bool Kinship::Concerns(const Unread& unread, const catalog::Database& record) const {
@@ -102,7 +144,7 @@ bool Kinship::Concerns(const Unread& unread, const catalog::Database& record) co
            });
   };
   return unread.Concerns(record) || any_in(erased_by_seed_, record.settings.identity.phase_seed) ||
-         any_in(erased_by_name_, record.name) || any_in(dropped_by_name_, record.name);
+         any_in(erased_by_name_, NameOf(record)) || any_in(dropped_by_name_, NameOf(record));
 }
 
 bool Kinship::MayHaveHeld(const catalog::Database& record, const NodeName& host) const {
@@ -134,7 +176,7 @@ std::vector<const catalog::Database*> Kinship::WithNamesakes(
     const catalog::Database& record) const {
   std::vector<const catalog::Database*> all = {&record};
   for (const auto* by_name : {&erased_by_name_, &dropped_by_name_}) {
-    const auto named = by_name->find(record.name);
+    const auto named = by_name->find(NameOf(record));
     if (named != by_name->end()) std::ranges::copy(named->second, std::back_inserter(all));
   }
   return all;
@@ -150,7 +192,8 @@ std::set<std::uint64_t> Kinship::SeedsOf(const catalog::Database& record) const 
 void Kinship::AddCopies(const catalog::Database& record, Elsewhere& elsewhere,
                         std::size_t most) const {
   const std::set<std::uint64_t> seeds = SeedsOf(record);
-  std::set<DbId> seen;  // One may descend from several.
+  std::set<DbId> seen;         // One may descend from several.
+  std::set<DbId> partitioned;  // Each partition of one that was made from a template is listed.
   for (const std::uint64_t seed : seeds) {
     const auto kin = by_seed_.find(seed);
     if (kin == by_seed_.end()) continue;
@@ -158,10 +201,12 @@ void Kinship::AddCopies(const catalog::Database& record, Elsewhere& elsewhere,
       if (seeds.size() > 1 && !seen.insert(copy->id).second) continue;
       // A host may have listed a former folder since the caller read the record.
       if (copy->id == record.id) AddRemoved(elsewhere, *copy);
+      if (copy->partition && !partitioned.insert(WholeId(*copy)).second) continue;
       if (elsewhere.copies.size() == most) {
         elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
-      } else if (copy->id != record.id && !(copy->dropped && copy->name == record.name)) {
-        elsewhere.copies.push_back(copy->name);
+      } else if (copy->id != record.id && !(copy->dropped && NameOf(*copy) == NameOf(record))) {
+        if (!copy->partition || std::ranges::count(elsewhere.copies, NameOf(*copy)) == 0)
+          elsewhere.copies.emplace_back(NameOf(*copy));
       }
     }
   }
@@ -171,7 +216,8 @@ void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) c
   const std::set<std::uint64_t> seeds = SeedsOf(record);
   const auto ours = [&](std::uint64_t seed) { return seeds.contains(seed); };
   for (const catalog::Database* stray : strays_) {
-    const bool related = stray->name == record.name || ours(stray->settings.identity.phase_seed) ||
+    const bool related = NameOf(*stray) == NameOf(record) ||
+                         ours(stray->settings.identity.phase_seed) ||
                          std::ranges::any_of(stray->templates, ours);
     if (!related || stray->id == record.id) continue;
     std::vector<NodeName> hosts;
@@ -180,6 +226,25 @@ void Kinship::AddStrays(const catalog::Database& record, Elsewhere& elsewhere) c
         fmt::format("a database named {} that the catalog lacks may be on {}", stray->name,
                     fmt::join(hosts, ", ")));
   }
+}
+
+void Kinship::AddArchived(const catalog::Database& record, Elsewhere& elsewhere,
+                          std::size_t most) const {
+  AddMissing(elsewhere.unknown, unknown_of_all_);
+  std::set<DbId> named;
+  const auto add = [&](const catalog::Database* one) {
+    const auto found = archived_.find(one->id);
+    if (found != archived_.end() && named.size() <= most && named.insert(one->id).second)
+      elsewhere.archived.push_back(found->second);
+  };
+  const auto add_all = [&](const auto& index, const auto& key) {
+    if (const auto found = index.find(key); found != index.end() && !archived_.empty())
+      std::ranges::for_each(found->second, add);
+  };
+  add(&record);
+  for (const std::uint64_t seed : SeedsOf(record)) add_all(erased_by_seed_, seed);
+  add_all(erased_by_name_, NameOf(record));
+  add_all(dropped_by_name_, NameOf(record));
 }
 
 void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const {
@@ -193,6 +258,7 @@ void Kinship::AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) 
   const auto descends_from = [&](const std::set<std::uint64_t>& seeds) {
     return std::ranges::any_of(lines, [&](auto seed) { return seeds.contains(seed); });
   };
+  if (record.live_import) unknown.emplace_back(kKeptByImport);
   // Its kin by a template may be thousands of other tenants, who are not for it to name.
   if (from_template)
     unknown.emplace_back("what it began with may be in the template that it was made from");
@@ -236,11 +302,18 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
   Elsewhere elsewhere;
   AddStrays(record, elsewhere);
   AddUnknown(record, elsewhere);
+  AddArchived(record, elsewhere, most_copies);
   std::set<std::uint64_t> backed_up;
   const auto add_backups = [&](std::uint64_t seed) {
     const auto made = backups_.find(seed);
-    if (made != backups_.end() && backed_up.insert(seed).second)
-      std::ranges::copy(made->second, std::back_inserter(elsewhere.backups));
+    if (made == backups_.end() || !backed_up.insert(seed).second) return;
+    for (const catalog::Backup& backup : made->second) {
+      if (backup.destroyed) {
+        elsewhere.destroyed_backups.insert(backup.place);
+      } else {
+        elsewhere.backups.push_back(backup);
+      }
+    }
   };
   for (const std::uint64_t seed : SeedsOf(record)) {
     add_backups(seed);
@@ -248,9 +321,9 @@ Elsewhere Kinship::Of(const catalog::Database& record, std::size_t most_copies) 
       std::ranges::for_each(made->second, add_backups);
   }
   AddRemoved(elsewhere, record);
-  if (const auto named = dropped_by_name_.find(record.name); named != dropped_by_name_.end()) {
+  if (const auto named = dropped_by_name_.find(NameOf(record)); named != dropped_by_name_.end()) {
     for (const catalog::Database* namesake : named->second) {
-      if (namesake->id == record.id) continue;
+      if (WholeId(*namesake) == WholeId(record)) continue;
       AddHosts(elsewhere.namesake_hosts, namesake->holders);
       AddRemoved(elsewhere, *namesake);
     }

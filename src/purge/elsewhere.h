@@ -10,6 +10,7 @@
 
 #include "catalog/backups.h"
 #include "catalog/records.h"
+#include "purge/archived.h"
 #include "purge/former_folders.h"
 #include "purge/former_holders.h"
 
@@ -35,11 +36,20 @@ struct Elsewhere {
   // Folders that have erased it, or a related database that is gone, and that nobody has read.
   std::set<Unread> unread;
   bool more_unread = false;
+  // Of it, of related databases that were dropped, and of earlier ones of its name.
+  std::vector<Archived> archived;
+  // Such backups that an operator has said are destroyed. They count as gone.
+  std::set<std::string> destroyed_backups;
+
+  // Adds what it lacks of another partition's.
+  void Add(const Elsewhere& other);
 
   // Only then may anything be said of "every copy".
   [[nodiscard]] bool empty() const { return Clauses().empty(); }
   // One clause for each kind of place.
   [[nodiscard]] std::vector<std::string> Clauses() const;
+  // A line that goes with any claim. Empty if the claim rests on nobody's word.
+  [[nodiscard]] std::string OperatorsWord() const;
 };
 
 inline constexpr std::size_t kMostCopiesNamed = 20;
@@ -64,11 +74,17 @@ class Kinship {
 
   // Also those that have been erased, which tell who descends from whom.
   void Add(const catalog::Database& record, bool in_catalog = true);
+  // A split's child has a seed of its own. Once its first has been erased, only this makes it kin
+  // to the database that they were copied from.
+  void AddDroppedChild(const catalog::Database& child, const catalog::Database& first);
   void Add(catalog::Backup backup);
   void Add(Unread unread);
+  void Add(Archived archived);
+  void AddUnknownOfAll(std::string clause) { unknown_of_all_.push_back(std::move(clause)); }
   // `host` has some of the database, and is no holder of it.
   void AddUncounted(DbId id, NodeName host);
 
+  [[nodiscard]] bool IsArchived(DbId id) const { return archived_.contains(id); }
   // Whether Of would name the host if it were silent, so whether it needs to be asked.
   [[nodiscard]] bool MayHaveHeld(const catalog::Database& record, const NodeName& host) const;
   [[nodiscard]] Elsewhere Of(const catalog::Database& record,
@@ -85,6 +101,7 @@ class Kinship {
       const catalog::Database& record) const;
   void AddCopies(const catalog::Database& record, Elsewhere& elsewhere, std::size_t most) const;
   void AddStrays(const catalog::Database& record, Elsewhere& elsewhere) const;
+  void AddArchived(const catalog::Database& record, Elsewhere& elsewhere, std::size_t most) const;
   void AddUnknown(const catalog::Database& record, Elsewhere& elsewhere) const;
   void AddUnread(const catalog::Database& record, Elsewhere& elsewhere, std::size_t most) const;
   // Of the record, of its kin that have been erased, and of earlier ones of its name.
@@ -106,6 +123,8 @@ class Kinship {
   std::map<std::uint64_t, Records> erased_by_seed_;
   std::map<std::string_view, Records> erased_by_name_;
   std::vector<Unread> unread_;
+  std::map<DbId, Archived> archived_;
+  std::vector<std::string> unknown_of_all_;
   std::multimap<DbId, NodeName> uncounted_;
 };
 

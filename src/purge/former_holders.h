@@ -28,7 +28,8 @@ struct Unread {
     kRemoved,
     kLeft,
     kUncounted,      // It has found a replica, and the record has yet to list it as a holder again.
-    kFilesReplaced,  // Its folder of run files is not the one that it had. See host/files_folder.h.
+    kFilesReplaced,  // Its folder of run files is not the one that it had. See
+                     // host/custody/files_folder.h.
     kUntold,  // The catalog has lost the history of its folders, and it has yet to put that back.
   };
 

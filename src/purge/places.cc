@@ -27,6 +27,8 @@ std::string_view NameOf(Place place) {
       return "data folder that has failed";
     case Place::kLogSetAside:
       return "log that was set aside";
+    case Place::kArchive:
+      return "archive";
     case Place::kDisk:
       break;
   }

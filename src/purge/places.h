@@ -34,6 +34,9 @@ enum class Place : std::uint8_t {
   // The log and the checkpoints as a start found them, if they were incomplete. They may have any
   // of the folder's databases. log::SetAside answers.
   kLogSetAside,
+  // The archive, which is on no host. It has a later deadline, and so a figure of its own. Each
+  // object's name has its floor. archive::Sweep answers.
+  kArchive,
 };
 
 // The time of a place that holds bytes whose age nobody knows.

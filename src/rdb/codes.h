@@ -1,7 +1,6 @@
 // rdb/codes.h: the numbers of the RDB format, which its reader and writer share.
 #pragma once
 
-#include <boost/crc.hpp>
 #include <cstdint>
 
 namespace neap::rdb {
@@ -47,7 +46,5 @@ enum class Code : std::uint8_t {
 // The flags of a stream's entry.
 inline constexpr std::uint64_t kDeletedEntry = 1;
 inline constexpr std::uint64_t kEntryWithUsualNames = 2;
-
-using Crc64 = boost::crc_optimal<64, 0xad93d23594c935a9, 0, 0, true, true>;
 
 }  // namespace neap::rdb

@@ -76,6 +76,7 @@ class Sink {
   virtual Result<> OnEntry(StreamId id, std::span<const std::string> words) = 0;
   virtual Result<> OnSummary(const StreamSummary& summary) = 0;
   virtual Result<> OnGroup(const Group& group) = 0;
+  virtual Result<> OnKeyEnd() { return {}; }
   // Something that is no key's value and was passed over, such as "a library of functions".
   virtual Result<> OnOmitted(std::string_view what) = 0;
 };

@@ -1,25 +1,35 @@
 #include "rdb/input.h"
 
-#include <lzf.h>
-
 #include <algorithm>
+
+#include "rdb/crc64.h"
+#include "rdb/lzf.h"
 
 namespace neap::rdb {
 
-Input::Input(std::string_view whole) : most_string_bytes_(SIZE_MAX), rest_(whole) {}
+Input::Input(std::string_view whole, std::size_t most_string_bytes)
+    : most_string_bytes_(most_string_bytes), piece_(whole), rest_(whole) {}
 
 void Input::Stop(Error why) {
   if (ok()) error_ = std::move(why);
 }
 
-void Input::Expect(bool sound, std::string_view flaw) {
-  if (!sound) Stop({ErrorKind::kDamaged, std::string(flaw)});
+std::uint64_t Input::checksum() const {
+  return Crc64(piece_.substr(0, piece_.size() - rest_.size()), crc_);
+}
+
+bool Input::ExpectMore() {
+  Expect(!AtEnd(), "it is cut short");
+  return ok();
 }
 
 bool Input::AtEnd() {
   if (ok() && rest_.empty() && source_) {
+    crc_ = checksum();
+    piece_offset_ += piece_.size();
+    piece_ = {};
     const Result<std::string_view> more = source_();
-    more ? void(rest_ = *more) : Stop(more.error());
+    more ? void(piece_ = rest_ = *more) : Stop(more.error());
   }
   return !ok() || rest_.empty();
 }
@@ -33,24 +43,19 @@ bool Input::Fits(std::uint64_t size) {
 
 std::string Input::Take(std::uint64_t size) {
   std::string bytes;
-  while (bytes.size() < size && !AtEnd()) {
-    const std::string_view piece = rest_.substr(0, size - bytes.size());
-    bytes += piece;
-    if (source_) crc_.process_bytes(piece.data(), piece.size());
-    rest_.remove_prefix(piece.size());
-    offset_ += piece.size();
+  while (bytes.size() < size && ExpectMore()) {
+    const std::string_view part = rest_.substr(0, size - bytes.size());
+    bytes += part;
+    rest_.remove_prefix(part.size());
   }
-  Expect(bytes.size() == size, "it is cut short");
-  return ok() ? bytes : "";
+  if (!ok()) bytes.clear();
+  return bytes;
 }
 
 std::uint64_t Input::LittleEndian(std::size_t size) {
   std::uint64_t number = 0;
-  for (int shift = 0; const char byte : Take(size)) {
-    number |= std::uint64_t{static_cast<std::uint8_t>(byte)} << shift;
-    shift += 8;
-  }
-  return number;
+  for (std::size_t i = 0; i < size; ++i) number |= std::uint64_t{Byte()} << (8 * i);
+  return ok() ? number : 0;
 }
 
 std::int64_t Input::Signed(std::size_t size) {
@@ -85,12 +90,16 @@ std::string Input::String() {
   const std::uint64_t size = Length();
   if (!Fits(std::max(packed_size, size))) return "";
   const std::string packed = Take(packed_size);
+  Expect(size <= packed_size * kMostExpansion, "a compressed string is damaged");
+  unpacked_bytes_ += size;
+  if (!source_ && unpacked_bytes_ > most_string_bytes_) {
+    Stop({ErrorKind::kInvalid,
+          fmt::format("it unpacks to too many bytes: the limit is {}", most_string_bytes_)});
+  }
   if (!ok()) return "";
-  std::string bytes(size, '\0');
-  Expect(size > 0 && !packed.empty() &&
-             lzf_decompress(packed.data(), packed.size(), bytes.data(), size) == size,
-         "a compressed string is damaged");
-  return ok() ? bytes : "";
+  std::string bytes = UnpackLzf(packed, size).value_or("");
+  Expect(!bytes.empty(), "a compressed string is damaged");
+  return bytes;
 }
 
 }  // namespace neap::rdb

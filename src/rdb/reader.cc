@@ -1,5 +1,6 @@
 #include "rdb/reader.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
@@ -9,6 +10,7 @@
 #include <cmath>
 #include <utility>
 
+#include "rdb/crc64.h"
 #include "rdb/packs.h"
 #include "rdb/stream_reader.h"
 
@@ -16,9 +18,11 @@ namespace neap::rdb {
 namespace {
 
 constexpr int kOldestRedis = 9;
-constexpr int kNewestRedis = 14;
-constexpr int kNewestValkey = 80;
+// A new version only adds types, so none is too new in itself.
+constexpr int kOldestValkey = 80;  // Earlier releases wrote Redis's versions.
+constexpr std::size_t kEndMarkDigits = 40;
 constexpr std::size_t kShownKeyBytes = 200;
+constexpr std::size_t kPayloadEndBytes = 2 + 8;  // A version and a checksum.
 
 class Reader {
  public:
@@ -31,12 +35,16 @@ class Reader {
     if (input_.ok()) ReadEnd();
     if (input_.ok()) return {};
     const std::string key =
-        in_key_ ? fmt::format(", in key '{}' of database {}",
-                              absl::Utf8SafeCHexEscape(key_.name.substr(0, kShownKeyBytes)),
-                              key_.database)
-                : "";
+        in_key_ ? fmt::format(", in key '{}' of database {}", Shown(key_.name), key_.database) : "";
     return Fail(input_.error()->kind, "{} (at byte {}{})", input_.error()->message, input_.offset(),
                 key);
+  }
+
+  Result<> RunOnPayload(bool valkey) {
+    valkey_ = valkey;
+    ReadAnyValue(static_cast<Code>(input_.Byte()));
+    input_.Expect(input_.AtEnd(), "more follows the value");
+    return input_.ok() ? Result<>() : Failure(*input_.error());
   }
 
  private:
@@ -47,8 +55,6 @@ class Reader {
     if ((!valkey_ && !header.starts_with("REDIS")) ||
         !absl::SimpleAtoi(header.substr(valkey_ ? 6 : 5), &version)) {
       input_.Stop({ErrorKind::kInvalid, "it is not an RDB file; if it is compressed, unpack it"});
-    } else if (version > (valkey_ ? kNewestValkey : kNewestRedis)) {
-      input_.Stop({ErrorKind::kTooNew, fmt::format("its RDB version, {}, is too new", version)});
     } else if (version < kOldestRedis) {
       input_.Stop(
           {ErrorKind::kInvalid, "it is from before Redis 5: load and save it with a later one"});
@@ -59,7 +65,12 @@ class Reader {
     const std::uint64_t computed = input_.checksum();
     const std::uint64_t stored = input_.LittleEndian(8);  // Zero under `rdbchecksum no`.
     input_.Expect(stored == 0 || stored == computed, "its checksum is wrong");
-    if (!input_.AtEnd())
+    // `redis-cli --rdb -` can't cut off the mark with which a server ends a transfer.
+    std::size_t digits = 0;
+    bool hex = true;
+    for (; hex && digits <= kEndMarkDigits && !input_.AtEnd(); ++digits)
+      hex = absl::ascii_isxdigit(input_.Byte());
+    if (digits > 0 && (!hex || digits != kEndMarkDigits))
       input_.Stop({ErrorKind::kInvalid, "more follows the snapshot, as in an append-only file"});
   }
 
@@ -129,15 +140,20 @@ class Reader {
     in_key_ = code < Code{0x80};
     if (in_key_) key_.name = input_.String();
     if (!input_.ok()) in_key_ = false;
+    ReadAnyValue(code);
+    if (!input_.ok()) return;
+    in_key_ = false;
+    key_.expires_ms.reset();
+  }
+
+  void ReadAnyValue(Code code) {
     const bool foreign = code > Code::kStream3 && valkey_ != (code == Code::kValkeyExpiringHash);
     if (code == Code::kModule) {
       input_.Stop({ErrorKind::kInvalid, "a value has a module's type"});
     } else if (foreign || !ReadValue(code)) {
       input_.Stop({ErrorKind::kTooNew, fmt::format("type {} is unknown", static_cast<int>(code))});
     }
-    if (!input_.ok()) return;
-    in_key_ = false;
-    key_.expires_ms.reset();
+    if (input_.ok()) Heed(input_, sink_.OnKeyEnd());
   }
 
   // Returns false if the code is unknown.
@@ -284,6 +300,22 @@ class Reader {
 
 Result<> Read(Source source, Sink& sink, std::size_t most_string_bytes) {
   return Reader(Input(std::move(source), most_string_bytes), sink).Run();
+}
+
+bool IsSoundPayload(std::string_view payload) {
+  if (payload.size() < kPayloadEndBytes) return false;
+  const std::size_t size = payload.size() - 8;
+  return Input(payload.substr(size)).LittleEndian(8) == Crc64(payload.substr(0, size));
+}
+
+Result<> ReadPayload(std::string_view payload, Sink& sink, std::size_t most_string_bytes) {
+  const std::size_t size = payload.size() - kPayloadEndBytes;
+  const bool valkey = Input(payload.substr(size)).LittleEndian(2) >= kOldestValkey;
+  return Reader(Input(payload.substr(0, size), most_string_bytes), sink).RunOnPayload(valkey);
+}
+
+std::string Shown(std::string_view name) {
+  return absl::Utf8SafeCHexEscape(std::string(name.substr(0, kShownKeyBytes)));
 }
 
 }  // namespace neap::rdb

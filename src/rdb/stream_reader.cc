@@ -17,6 +17,16 @@ struct Entries {
   StreamId last;
 };
 
+// Two bytes of the file may stand for a field, which takes 64 in memory.
+std::int64_t NextFieldCount(Input& input, PackReader& pack) {
+  constexpr std::int64_t kMostFields = 131'072;
+  const std::int64_t count = pack.NextInteger();
+  if (count <= kMostFields) return count;
+  input.Stop({ErrorKind::kInvalid, fmt::format("a stream entry has {} fields, and the limit is {}",
+                                               count, kMostFields)});
+  return 0;
+}
+
 // A node's first element says which names its entries usually have.
 void ReadNode(Input& input, Entries& entries, Sink& sink) {
   const std::string base_bytes = input.String();
@@ -27,7 +37,7 @@ void ReadNode(Input& input, Entries& entries, Sink& sink) {
   pack.Next();  // The numbers of live and deleted entries.
   pack.Next();
   std::vector<std::string> usual;
-  for (auto left = pack.NextInteger(); left > 0 && input.ok(); --left) {
+  for (auto left = NextFieldCount(input, pack); left > 0 && input.ok(); --left) {
     usual.push_back(pack.Next());
     usual.emplace_back();
   }
@@ -40,7 +50,7 @@ void ReadNode(Input& input, Entries& entries, Sink& sink) {
     if ((flags & kEntryWithUsualNames) != 0) {
       for (std::size_t i = 1; i < usual.size(); i += 2) usual[i] = pack.Next();
     } else {
-      for (auto left = pack.NextInteger(); left > 0 && input.ok(); --left) {
+      for (auto left = NextFieldCount(input, pack); left > 0 && input.ok(); --left) {
         own.push_back(pack.Next());
         own.push_back(pack.Next());
       }

@@ -7,13 +7,20 @@
 
 #include "base/check.h"
 #include "base/ids.h"
+#include "rdb/crc64.h"
 
 namespace neap::rdb {
 namespace {
 
 // The number of a stream's nodes comes first, so they can't be cut by their bytes.
 constexpr std::uint64_t kEntriesPerNode = 32;
-constexpr std::size_t kMostNodeBytes = kGiB;  // Redis's limit.
+constexpr std::size_t kMostNodeBytes = kGiB;                                   // Redis's limit.
+constexpr std::int64_t kLastFieldExpiryOfRedis = (std::int64_t{1} << 48) - 1;  // In the year 10889.
+
+std::string_view HeaderOf(Writer::Version version) {
+  if (version == Writer::Version::kValkey9) return "VALKEY080";
+  return version == Writer::Version::kRedis74 ? "REDIS0012" : "REDIS0010";
+}
 
 void AppendBigEndian(std::string& out, std::uint64_t number) {
   AppendLittleEndian(out, __builtin_bswap64(number), 8);
@@ -28,8 +35,14 @@ std::string RawId(StreamId id) {
 
 }  // namespace
 
-Writer::Writer(Fields fields)
-    : fields_(fields), out_(fields == Fields::kLasting ? "REDIS0010" : "REDIS0012") {}
+Writer::Writer(Version version) : version_(version), out_(HeaderOf(version)) {}
+
+Writer Writer::ForPayload() {
+  Writer writer;
+  writer.payload_ = true;
+  writer.out_.clear();
+  return writer;
+}
 
 void Writer::PutLength(std::uint64_t length) {
   if (length < 0x40) return out_.push_back(static_cast<char>(length));
@@ -49,40 +62,60 @@ void Writer::PutId(StreamId id) {
 }
 
 void Writer::BeginKey(const Key& key, std::uint64_t count) {
+  constexpr std::array kCodes = {Code::kString,    Code::kList, Code::kSet,
+                                 Code::kSortedSet, Code::kHash, Code::kStream2};
+  Begin(key, kCodes.at(static_cast<std::size_t>(key.type)), count);
+}
+
+Result<> Writer::BeginExpiringHash(Key key, std::uint64_t count) {
+  if (version_ == Version::kCommon) {
+    if (!payload_ && taken_)
+      return Fail(ErrorKind::kInvalid, "the file was begun in a version whose fields can't expire");
+    version_ = Version::kRedis74;
+    if (!payload_) out_.replace(0, HeaderOf(version_).size(), HeaderOf(version_));
+  }
+  key.type = Type::kHash;
+  Begin(key, version_ == Version::kValkey9 ? Code::kValkeyExpiringHash : Code::kExpiringHash,
+        count);
+  return {};
+}
+
+void Writer::Begin(const Key& key, Code code, std::uint64_t count) {
   NEAP_CHECK(given_ == count_ && groups_left_ == 0);
   NEAP_CHECK(key.type == Type::kString ? count == 1 : count > 0 || key.type == Type::kStream);
   type_ = key.type;
+  code_ = code;
   count_ = count;
   given_ = 0;
   first_ = {};
   if (type_ == Type::kStream) groups_left_.reset();
-  if (std::exchange(database_, key.database) != key.database) {
+  if (!payload_ && std::exchange(database_, key.database) != key.database) {
     Put(Code::kDatabase);
     PutLength(key.database);
   }
-  if (key.expires_ms) {
+  if (!payload_ && key.expires_ms) {
     Put(Code::kExpiry);
     AppendLittleEndian(out_, *key.expires_ms, 8);
   }
-  const bool expiring = type_ == Type::kHash && fields_ == Fields::kMayExpire;
-  constexpr std::array kCodes = {Code::kString,    Code::kList, Code::kSet,
-                                 Code::kSortedSet, Code::kHash, Code::kStream2};
-  Put(expiring ? Code::kExpiringHash : kCodes.at(static_cast<std::size_t>(type_)));
-  PutString(key.name);
-  if (expiring) AppendLittleEndian(out_, 1, 8);  // So that each expiry stands for itself.
+  Put(code);
+  if (!payload_) PutString(key.name);
+  // So that each expiry stands for itself.
+  if (code == Code::kExpiringHash) AppendLittleEndian(out_, 1, 8);
   if (type_ == Type::kStream) count = (count + kEntriesPerNode - 1) / kEntriesPerNode;
   if (type_ != Type::kString) PutLength(count);
 }
 
 void Writer::Add(const Item& item) {
   NEAP_CHECK(type_ != Type::kStream && given_++ < count_);
-  if (type_ == Type::kHash && fields_ == Fields::kMayExpire) {
-    PutLength(item.field_expires_ms ? std::max<std::int64_t>(*item.field_expires_ms, 1) : 0);
+  const std::optional<std::int64_t> expires = item.field_expires_ms;
+  if (code_ == Code::kExpiringHash) {
+    PutLength(expires ? std::clamp<std::int64_t>(*expires, 1, kLastFieldExpiryOfRedis) : 0);
   } else {
-    NEAP_CHECK(!item.field_expires_ms);
+    NEAP_CHECK(!expires || code_ == Code::kValkeyExpiringHash);
   }
   PutString(item.bytes);
   if (type_ == Type::kHash) PutString(item.field_value);
+  if (code_ == Code::kValkeyExpiringHash) AppendLittleEndian(out_, expires.value_or(-1), 8);
   if (type_ == Type::kSortedSet)
     AppendLittleEndian(out_, std::bit_cast<std::uint64_t>(item.score), 8);
 }
@@ -100,7 +133,10 @@ Result<> Writer::AddEntry(StreamId id, std::span<const std::string> words) {
   add(id.milliseconds - node_base_.milliseconds);
   add(id.sequence - node_base_.sequence);
   add(words.size() / 2);
-  for (const std::string& word : words) node_.Add(word);
+  for (const std::string& word : words) {
+    node_.Add(word);
+    needs_redis_7_ = needs_redis_7_ || word.size() == 16'378 || word.size() == 2'097'146;
+  }
   add(words.size() + 4);
   if (node_.size_bytes() > kMostNodeBytes) {
     return Fail(ErrorKind::kInvalid, "{} neighbouring entries of a stream have over {} bytes",
@@ -149,14 +185,13 @@ void Writer::AddGroup(const Group& group) {
 
 void Writer::Finish() {
   NEAP_CHECK(given_ == count_ && groups_left_ == 0);
-  Put(Code::kEnd);
-  Crc64 whole = crc_;
-  whole.process_bytes(out_.data(), out_.size());
-  AppendLittleEndian(out_, whole.checksum(), 8);
+  payload_ ? AppendLittleEndian(out_, static_cast<std::uint64_t>(version_), 2) : Put(Code::kEnd);
+  AppendLittleEndian(out_, Crc64(out_, crc_), 8);
 }
 
 std::string Writer::TakeBytes() {
-  crc_.process_bytes(out_.data(), out_.size());
+  taken_ = true;
+  crc_ = Crc64(out_, crc_);
   return std::exchange(out_, {});
 }
 

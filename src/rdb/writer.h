@@ -16,12 +16,17 @@ namespace neap::rdb {
 // its groups. Only a stream may be empty.
 class Writer {
  public:
-  // Fields that expire need Redis 7.4, and Valkey does not load such a file.
-  enum class Fields : std::uint8_t { kLasting, kMayExpire };
+  // Fields that expire need Redis 7.4 or Valkey 9, and neither loads the other's form of them.
+  enum class Version : std::uint8_t { kCommon = 10, kRedis74 = 12, kValkey9 = 80 };
 
-  explicit Writer(Fields fields = Fields::kLasting);
+  explicit Writer(Version version = Version::kCommon);
+  // For one value, as DUMP gives it. Of its key, only the type counts.
+  [[nodiscard]] static Writer ForPayload();
 
   void BeginKey(const Key& key, std::uint64_t count);
+  // In its place, for a hash of which some fields expire. That turns kCommon into kRedis74, and
+  // fails if the version has been taken already.
+  Result<> BeginExpiringHash(Key key, std::uint64_t count);
   void Add(const Item& item);
   // In the order of their ids.
   Result<> AddEntry(StreamId id, std::span<const std::string> words);
@@ -32,25 +37,32 @@ class Writer {
 
   // What has been written since the last call.
   std::string TakeBytes();
-  [[nodiscard]] std::size_t size_bytes() const { return out_.size(); }
+  [[nodiscard]] std::size_t size_bytes() const { return out_.size() + node_.size_bytes(); }
+  // Whether it has written a word that servers disagree about.
+  [[nodiscard]] bool needs_redis_7() const { return needs_redis_7_; }
 
  private:
+  void Begin(const Key& key, Code code, std::uint64_t count);
   void Put(Code code) { out_.push_back(static_cast<char>(code)); }
   void PutLength(std::uint64_t length);
   void PutString(std::string_view bytes);
   void PutId(StreamId id);
 
-  const Fields fields_;
+  Version version_;
   std::string out_;
-  Crc64 crc_;  // Of what has been taken.
+  bool payload_ = false;
+  bool taken_ = false;
+  std::uint64_t crc_ = 0;  // Of what has been taken.
   std::optional<std::uint64_t> database_;
   Type type_{};
+  Code code_{};
   std::uint64_t count_ = 0;
   std::uint64_t given_ = 0;
   std::optional<std::uint64_t> groups_left_ = 0;  // Absent until a stream's summary.
   StreamId first_;
   StreamId node_base_;
   ListpackWriter node_;
+  bool needs_redis_7_ = false;
 };
 
 }  // namespace neap::rdb

@@ -62,9 +62,15 @@ Result<double> ToDouble(std::string_view text, std::string_view error) {
   return Refusal(error);
 }
 
-Result<ScanOptions> ParseScanOptions(Args words, bool takes_type) {
+Result<ScanOptions> ParseScanOptions(Args words, bool takes_type, bool takes_novalues) {
   ScanOptions options;
-  for (; words.size() >= 2; words = words.subspan(2)) {
+  while (!words.empty()) {
+    if (takes_novalues && IsWord(words[0], "novalues")) {
+      options.with_values = false;
+      words = words.subspan(1);
+      continue;
+    }
+    if (words.size() < 2) return SyntaxError();
     if (IsWord(words[0], "match")) {
       options.pattern = words[1];
     } else if (takes_type && IsWord(words[0], "type")) {
@@ -76,8 +82,8 @@ Result<ScanOptions> ParseScanOptions(Args words, bool takes_type) {
     } else {
       return SyntaxError();
     }
+    words = words.subspan(2);
   }
-  if (!words.empty()) return SyntaxError();
   return options;
 }
 

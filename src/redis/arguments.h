@@ -35,8 +35,10 @@ struct ScanOptions {
   std::string_view pattern = "*";
   std::size_t count = 10;
   std::optional<std::string_view> type;
+  bool with_values = true;
 };
 
-[[nodiscard]] Result<ScanOptions> ParseScanOptions(Args words, bool takes_type);
+[[nodiscard]] Result<ScanOptions> ParseScanOptions(Args words, bool takes_type,
+                                                   bool takes_novalues = false);
 
 }  // namespace neap::redis

@@ -55,7 +55,7 @@ void Attendance::OnPause(bool paused) {
 void Attendance::OnEnd() {
   ended_ = true;
   if (runtime_.Now() - last_input_ >= kHeldUp) replied_ = Uptime::min();
-  if (on_end_) on_end_();
+  for (auto next = watchers_.begin(); next != watchers_.end();) (next++)->OnClientsEnd();
 }
 
 Uptime Attendance::waiting_since() {

@@ -57,7 +57,7 @@ class Attendance final : public Caller {
   [[nodiscard]] Result<> CheckPresent() override;
   [[nodiscard]] bool blocking() const override { return blocking_; }
   [[nodiscard]] bool ended() const override { return ended_ || (paused_ && stream_.hung_up()); }
-  void WatchEnd(std::function<void()> told) override { on_end_ = std::move(told); }
+  void WatchEnd(EndWatcher& watcher) override { watchers_.push_back(watcher); }
   [[nodiscard]] bool backlogged() const override { return paused_; }
   [[nodiscard]] bool is_worker() const override { return worker_; }
 
@@ -80,7 +80,7 @@ class Attendance final : public Caller {
   std::optional<Uptime> idle_since_;
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();
-  std::function<void()> on_end_;
+  internal::LinkedList<EndWatcher> watchers_;
   bool paused_ = false;
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.
   bool ended_ = false;

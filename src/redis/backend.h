@@ -13,6 +13,8 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "engine/transaction.h"
+#include "redis/client_list.h"
+#include "redis/slot_map.h"
 
 namespace neap::redis {
 
@@ -40,17 +42,26 @@ namespace script {
 class Sandboxes;
 }  // namespace script
 
+class Cursors;
+
 // Keeps one step's failure from being that of its whole pipeline.
 struct Culprit {
   std::optional<std::uint64_t> step;  // Execute sets it while a step of a pipeline is under way.
   std::optional<Error> error;  // Once this is set, Execute gives it as that step's reply, and ends.
 };
 
+class SlotCounts;
+
 struct Venue {
   // Where a batch's scripts find what was compiled before. Without it, each starts afresh.
   script::Sandboxes* sandboxes = nullptr;
   DbId db{};
   Culprit* culprit = nullptr;
+  bool importing = false;  // The database follows another server, so tenants may only read.
+  // Where SCAN leaves its cursors for other hosts, under the id of the whole database.
+  Cursors* cursors = nullptr;
+  DbId whole{};
+  SlotCounts* slot_counts = nullptr;
   std::optional<Instant> stayed;  // It stands for Header::resumed: see engine::Fence::OnStay.
 };
 
@@ -62,6 +73,9 @@ Task<Result<>> Execute(const Batch& batch, engine::Transaction& transaction, std
 // Whether any of its steps runs a tenant's own code.
 [[nodiscard]] bool HasScript(const Batch& batch);
 
+// Of a pipeline whose first step names a key.
+[[nodiscard]] HashSlot FirstSlot(const Batch& batch);
+
 // The keys that a batch may write, by hashes of their names, in whichever family. A blocked
 // client's later tries have none, since its first has fixed its place in the order.
 struct WrittenKeys {
@@ -70,6 +84,14 @@ struct WrittenKeys {
   bool script = false;  // It may also use keys that it has not declared.
 };
 [[nodiscard]] WrittenKeys KeysOf(const Batch& batch);
+
+class EndWatcher : public internal::Linked {
+ public:
+  virtual void OnClientsEnd() = 0;
+
+ protected:
+  ~EndWatcher() = default;
+};
 
 // The client that a batch is run for. See redis/attendance.h.
 class Caller {
@@ -86,8 +108,9 @@ class Caller {
   [[nodiscard]] virtual bool blocking() const = 0;
   // It has closed its connection or stopped sending, as far as has been noticed.
   [[nodiscard]] virtual bool ended() const = 0;
-  // `told` is called as that is noticed. It replaces the last, and may be null.
-  virtual void WatchEnd(std::function<void()> told) = 0;
+  // The watcher is told as that is noticed, if it still exists. A client has one for each partition
+  // that its pipeline is at.
+  virtual void WatchEnd(EndWatcher& watcher) = 0;
   // Its input is not being read, so its end might not show.
   [[nodiscard]] virtual bool backlogged() const = 0;
   // It has waited for one of Celery's or RQ's queues.
@@ -95,6 +118,14 @@ class Caller {
 
  protected:
   ~Caller() = default;
+};
+
+// A partition's primary.
+struct Leader {
+  NodeName host;
+  Address address;  // For clients.
+  bool here = false;
+  bool confirmed = false;  // It said so itself, a moment ago.
 };
 
 // One connection's way to its database.
@@ -105,6 +136,10 @@ class Tenant {
   [[nodiscard]] virtual DbId id() const = 0;
   [[nodiscard]] virtual const std::string& name() const = 0;
   [[nodiscard]] virtual std::size_t families() const = 0;
+  // Its quota, or zero.
+  [[nodiscard]] virtual std::uint64_t max_bytes() const = 0;
+  // Asks each partition's primary how many bytes it stores.
+  virtual Task<Result<std::uint64_t>> Measure() = 0;
   // Asks the primary, which fails it if the password has been changed. Then families() counts every
   // one that was added before this call, and Backend::Locate names that primary or a later one.
   virtual Task<Result<>> Refresh() = 0;
@@ -120,17 +155,32 @@ class Tenant {
   // but kUnknown its writes never take effect.
   // `caller` is null for a batch that the host makes up.
   virtual Task<Result<>> Run(const Batch& batch, std::string& out, Caller* caller) = 0;
+  // The same, in any partition, where Run is for the first.
+  virtual Task<Result<>> RunIn(PartitionIndex /*partition*/, const Batch& batch, std::string& out,
+                               Caller* caller) {
+    return Run(batch, out, caller);
+  }
+
+  // Both are as far as this host has heard. An ordinary database may become partitioned.
+  [[nodiscard]] virtual bool partitioned() const { return false; }
+  [[nodiscard]] virtual std::shared_ptr<const SlotMap> map() { return SlotMap::OfOnePartition(); }
+  // Asks for a newer map. It may get none.
+  virtual Task<> RefreshMap() { co_return; }
+  // By the record of this host's own replica.
+  [[nodiscard]] virtual bool LeadsHere(PartitionIndex partition) const = 0;
+  virtual Task<Result<Leader>> FindLeader(PartitionIndex partition) = 0;
 };
 
 // For SENTINEL. These are client addresses.
 struct Whereabouts {
   Address primary;
-  std::vector<Address> backups;
+  std::vector<Address> followers;
 };
 
 struct Glanced {
   // What Confirm must be given. Absent if the result is safe to tell already.
   std::optional<std::uint64_t> mark;
+  DbId db{};                             // That too. It is the partition that was read.
   Instant right_until = Instant::max();  // It is right if it was asked for by this time of day.
 };
 
@@ -142,7 +192,13 @@ class Backend {
   // kNotFound if the name has gone to another database than `id`.
   virtual Task<Result<Whereabouts>> Locate(std::string database, DbId id) = 0;
   // What Server::ListClients gives on all other hosts. It fails rather than leave one out.
-  virtual Task<Result<std::string>> ListClientsElsewhere(DbId id) = 0;
+  virtual Task<Result<std::string>> ListClientsElsewhere(DbId id, ClientQuery query) = 0;
+  // Those of this host's clients, and of the databases that it leads.
+  [[nodiscard]] virtual Cursors& cursors() = 0;
+  // Copies one there from the host that drew it, if that still has it.
+  virtual Task<> FetchCursor(DbId /*id*/, FamilyIndex /*family*/, std::uint64_t /*cursor*/) {
+    co_return;
+  }
 
   // As Tenant::Run, for a batch that only reads, during an annex's visit. Absent if it can't be run
   // here and at once, and `out` is then of no use.

@@ -16,6 +16,10 @@ unsigned char* SizeField(std::string& result) {
 
 }  // namespace
 
+std::string ForeignSlotError(HashSlot slot) {
+  return fmt::format("{} slot {} belongs to another partition", kResendError, slot);
+}
+
 void AppendFooter(const Footer& footer, std::string& result) {
   const std::size_t start = result.size();
   Encoder(result).Put(footer);

@@ -1,7 +1,9 @@
 // The commands that see a string as bits. Bit 0 is the highest of the first byte.
 #include <bit>
 
+#include "engine/patch.h"
 #include "redis/data_commands.h"
+#include "redis/large_values.h"
 
 namespace neap::redis {
 namespace {
@@ -86,13 +88,6 @@ Result<std::string> Widened(Call& call, const Found& old, std::size_t least_byte
   return text;
 }
 
-void Store(Call& call, const Found& old, std::string_view text) {
-  if (text != TextOf(old) || (old && call.transaction.Renews(call.family, *old))) {
-    call.Put(call.key(), text, KeptExpiry(old));
-  }
-  call.meter.Give(text.size());
-}
-
 Task<Result<>> GetBit(Call& call) {
   NEAP_CO_LET(const Field bit, ToBit(call, call.args[2], /*writes=*/false));
   NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
@@ -104,9 +99,13 @@ Task<Result<>> SetBit(Call& call) {
   if (call.args[3] != "0" && call.args[3] != "1")
     co_return Refusal("ERR bit is not an integer or out of range");
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
-  NEAP_CO_LET(std::string text, Widened(call, old, bit.end_byte()));
-  bit.Write(text, call.args[3] == "1" ? 1 : 0);
-  Store(call, old, text);
+  const std::size_t offset = bit.first / 8;
+  const std::string_view before = TextOf(old).substr(std::min(offset, TextOf(old).size()), 1);
+  std::string byte(1, before.empty() ? '\0' : before.front());
+  Field{bit.first % 8}.Write(byte, call.args[3] == "1" ? 1 : 0);
+  if (byte != before || (old && call.transaction.Renews(call.family, *old))) {
+    co_await Overlay(call, call.key(), old, offset, byte);
+  }
   co_return call.Answer(bit.Read(TextOf(old)));
 }
 
@@ -223,6 +222,34 @@ struct Operation {
   std::int64_t amount = 0;
 };
 
+// Returns false, having done nothing, if the whole of `text` must be put.
+bool PatchFields(Call& call, const Found& old, std::string_view text,
+                 std::vector<Operation> operations) {
+  if (TextOf(old).size() < engine::kLeastPatchedBytes) return false;
+  std::ranges::sort(operations, {}, [](const Operation& each) { return each.field.first; });
+  std::string patch;
+  engine::PatchBuilder builder(TextOf(old), patch);
+  std::size_t reached = 0;
+  for (const Operation& each : operations) {
+    if (each.verb == Operation::Verb::kGet || each.field.end_byte() <= reached) continue;
+    const std::size_t start = std::max(reached, each.field.first / 8);
+    reached = each.field.end_byte();
+    builder.Replace(start, reached - start, text.substr(start, reached - start));
+  }
+  return call.transaction.Patch(call.family, {call.key(), patch, KeptExpiry(old)}, TextOf(old));
+}
+
+void Store(Call& call, const Found& old, std::string_view text,
+           const std::vector<Operation>& operations) {
+  constexpr std::size_t kMostPatchedFields = 4096;
+  const bool changed = text != TextOf(old) || (old && call.transaction.Renews(call.family, *old));
+  if (changed &&
+      (operations.size() > kMostPatchedFields || !PatchFields(call, old, text, operations))) {
+    call.Put(call.key(), text, KeptExpiry(old));
+  }
+  call.meter.Give(text.size());
+}
+
 Result<std::vector<Operation>> ParseOperations(Call& call, Args words) {
   using enum Operation::Overflow;
   using enum Operation::Verb;
@@ -270,7 +297,7 @@ Task<Result<>> BitField(Call& call) {
         ? each.Apply(text, call.reply)
         : call.reply.Integer(each.field.Read(written_end > 0 ? text : TextOf(old)));
   }
-  if (written_end > 0) Store(call, old, text);
+  if (written_end > 0) Store(call, old, text, operations);
   co_return {};
 }
 

@@ -54,11 +54,13 @@ Task<Result<>> AwaitHangUp(Session& session) {
 class Wait {
  public:
   explicit Wait(Session& session) : session_(session), runtime_(session.commons.runtime) {
+    ++session_.seat.presence().blocked;
     session.pipe.attendance().set_blocking(true);
   }
   Wait(const Wait&) = delete;
   Wait& operator=(const Wait&) = delete;
   ~Wait() {
+    --session_.seat.presence().blocked;
     session_.waiting_bytes = 0;
     session_.pipe.attendance().set_blocking(false);
   }
@@ -74,7 +76,8 @@ class Wait {
   Session& session_;
   io::Runtime& runtime_;
   Uptime deadline_ = Uptime::max();
-  std::optional<Blocked> seen_;  // By its latest try.
+  std::optional<Blocked> seen_;   // By its latest try.
+  PartitionIndex partition_ = 0;  // Where that was.
 };
 
 Task<> Wait::Answer(Access access, Args args) {
@@ -98,6 +101,7 @@ Task<> Wait::Answer(Access access, Args args) {
     if (!footer->blocked) co_return seen_.reset();
 
     Blocked& blocked = seen_.emplace(*std::move(footer->blocked));
+    partition_ = session_.partition;
     if (was_away && tried >= deadline_) co_return session_.reply().Error(kMayHaveMissed);
     session_.waiting_bytes = KeptBytes(blocked, words);
     if (const Result<> held = session_.TryHold(); !held) {
@@ -121,8 +125,8 @@ Task<bool> Wait::KeepVigil() {
   for (;;) {
     seen_->vigil.most = std::clamp<Duration>(deadline_ - runtime_.Now(), 1us, kLongestVigil);
     const Uptime asked = runtime_.Now();
-    const Result<> changed =
-        co_await WhenEither(AwaitChange(*session_.tenant, *seen_), AwaitHangUp(session_));
+    const Result<> changed = co_await WhenEither(AwaitChange(*session_.tenant, *seen_, partition_),
+                                                 AwaitHangUp(session_));
     // A connection with much unread input is not told of its end.
     if (const Result<> present = session_.pipe.attendance().Verify(); !present) {
       session_.quitting = true;
@@ -148,8 +152,8 @@ Task<bool> Wait::KeepVigil() {
 Task<> Wait::GivePlaceBack() {
   if (!seen_) co_return;
   seen_->vigil.most = 0s;
-  std::ignore =
-      co_await io::WithTimeout(runtime_, kFarewellLimit, AwaitChange(*session_.tenant, *seen_));
+  std::ignore = co_await io::WithTimeout(runtime_, kFarewellLimit,
+                                         AwaitChange(*session_.tenant, *seen_, partition_));
 }
 
 }  // namespace
@@ -235,10 +239,10 @@ Task<Result<>> AwaitChange(Call& call) {
   co_return {};
 }
 
-Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch) {
+Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch, PartitionIndex partition) {
   batch.operations = batch.room_bytes = 0;
   std::string out;
-  NEAP_CO_TRY(co_await tenant.Run(batch, out, nullptr));
+  NEAP_CO_TRY(co_await tenant.RunIn(partition, batch, out, nullptr));
   NEAP_CO_LET(Footer footer, TakeFooter(out, 0));
   co_return Aside{Bytes(std::move(out)), std::move(footer)};
 }
@@ -250,8 +254,10 @@ Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view ste
   co_return co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes}));
 }
 
-Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen) {
-  NEAP_CO_TRY(co_await RunAside(tenant, Access::kRead, kAwaitStep, Encode(seen)));
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen, PartitionIndex partition) {
+  PendingBatch steps;
+  steps.Add(Access::kRead, 0, std::array<std::string_view, 2>{kAwaitStep, Encode(seen)});
+  NEAP_CO_TRY(co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes}), partition));
   co_return {};
 }
 

@@ -42,9 +42,10 @@ struct Aside {
 // an operation, and its time is nobody's latency.
 Task<Result<Aside>> RunAside(Tenant& tenant, Access access, std::string_view step,
                              std::string argument);
-Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch);
-// Returns once one of the keys may differ from what was seen, or `seen.vigil.most` has passed.
-Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen);
+Task<Result<Aside>> RunAside(Tenant& tenant, Batch batch, PartitionIndex partition = 0);
+// Returns once one of the keys may differ from what was seen or has left that partition, or
+// `seen.vigil.most` has passed.
+Task<Result<>> AwaitChange(Tenant& tenant, const Blocked& seen, PartitionIndex partition = 0);
 // Answers a command that may wait.
 Task<> RunBlocking(Session& session, Access access, Args args);
 

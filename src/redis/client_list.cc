@@ -82,11 +82,11 @@ Task<Result<std::string>> Gather(Session& session, tenancy::Claim& memory) {
   Commons& commons = session.commons;
   const DbId db = session.tenant->id();
   const Result<std::string> elsewhere = co_await io::WithTimeout(
-      commons.runtime, kGatheringLimit, commons.backend.ListClientsElsewhere(db));
+      commons.runtime, kGatheringLimit, commons.backend.ListClientsElsewhere(db, {}));
   if (!elsewhere && elsewhere.error().kind == ErrorKind::kInvalid) {
     co_return Fail(ErrorKind::kInvalid, "{}", NotDone(elsewhere.error()));
   }
-  std::string lines = co_await DescribeClients(commons, db);
+  std::string lines = co_await VisitClients(commons, db, {});
   lines += elsewhere ? std::string_view(*elsewhere) : kIncompleteListLine;
   // Each who shares a short one may buffer that much anyway.
   if (lines.size() <= kGuaranteedBytes) co_return lines;
@@ -141,6 +141,44 @@ Task<Result<>> WriteList(Session& session, Args words) {
   co_return {};
 }
 
+bool IsAskedFor(const Session& session, const ClientQuery& query) {
+  const ConnectionId id = session.seat.id();
+  const bool subscribed = session.subscriptions.size() > 0;
+  return query.id.value_or(id) == id && query.except != id &&
+         query.subscribed.value_or(subscribed) == subscribed;
+}
+
+Task<Result<std::string>> KillElsewhere(Session& session, ClientQuery query) {
+  const Semaphore::Permit turn = co_await session.seat.presence().listing.Acquire();
+  co_return co_await session.commons.backend.ListClientsElsewhere(session.tenant->id(), query);
+}
+
+struct Kill {
+  ClientQuery query;
+  bool spares_caller = true;
+};
+
+Result<Kill> ParseKill(Args words, const Session& session) {
+  Kill kill{{.except = session.seat.id(), .close = true}};
+  if (words.size() == 1) return Refusal("ERR No such client");
+  for (; words.size() >= 2; words = words.subspan(2)) {
+    const std::string_view value = words[1];
+    if (IsWord(words[0], "id")) {
+      NEAP_LET(kill.query.id, ToAtLeast(1, value, "ERR client-id should be greater than 0"));
+    } else if (IsWord(words[0], "type") && (IsWord(value, "normal") || IsWord(value, "pubsub"))) {
+      kill.query.subscribed = IsWord(value, "pubsub");
+    } else if (IsWord(words[0], "skipme") && (IsWord(value, "yes") || IsWord(value, "no"))) {
+      kill.spares_caller = IsWord(value, "yes");
+    } else if (!IsWord(words[0], "user")) {
+      break;
+    } else if (value != session.tenant->name()) {
+      return Fail(ErrorKind::kInvalid, "ERR No such user '{}'", Excerpt(value));
+    }
+  }
+  if (words.empty()) return kill;
+  return Refusal("ERR syntax error. CLIENT KILL takes ID, USER, SKIPME and TYPE normal or pubsub");
+}
+
 }  // namespace
 
 // RQ needs some address.
@@ -153,19 +191,22 @@ std::string DescribeClient(const Session& session) {
 }
 
 // Another host waits for it, so it does not queue behind the tenant's other work.
-Task<std::string> DescribeClients(const Commons& commons, DbId db) {
+Task<std::string> VisitClients(const Commons& commons, DbId db, ClientQuery query) {
   std::string lines;
-  const ConnectionId newest = commons.counters.accepted_connections;
+  std::optional<ConnectionId> newest;
   for (ConnectionId next = 0;; co_await io::Yield(commons.runtime)) {
     const auto found = commons.present.find(db);
-    if (found == commons.present.end()) co_return lines;
+    if (found == commons.present.end() || found->second.sessions.empty()) co_return lines;
     const Presence& presence = found->second;
+    if (!newest) newest = presence.sessions.rbegin()->first;
     auto at = presence.sessions.lower_bound(next);
     for (std::size_t count = 0; count < kDescribedAtOnce; ++count, ++at) {
       if (at == presence.sessions.end() || at->first > newest) co_return lines;
       presence.share->line.ChargeNow(kDescriptionCost);
-      lines += DescribeClient(*at->second);
       next = at->first + 1;
+      if (!IsAskedFor(*at->second, query)) continue;
+      lines += DescribeClient(*at->second);
+      if (query.close) commons.close(at->first);
     }
   }
 }
@@ -175,6 +216,28 @@ Task<> ListClients(Session& session, Args filter) {
   if (!co_await session.pipe.AwaitReader(kGuaranteedBytes / 2)) co_return;
   const Result<> written = co_await WriteList(session, filter);
   if (!written) session.reply().Error(written.error().message);
+}
+
+Task<> KillClients(Session& session, Args args) {
+  if (session.block)
+    co_return session.reply().Error("ERR Command not allowed inside a transaction");
+  if (session.commons.runtime.format() < Format::kV6)
+    co_return session.reply().Error(NotUntilUpgrade("client|kill"));
+  const Result<Kill> kill = ParseKill(args.subspan(2), session);
+  if (!kill) co_return session.reply().Error(kill.error().message);
+  const Result<std::string> elsewhere = co_await io::WithTimeout(
+      session.commons.runtime, kGatheringLimit, KillElsewhere(session, kill->query));
+  const std::string here =
+      co_await VisitClients(session.commons, session.tenant->id(), kill->query);
+  if (!elsewhere || elsewhere->ends_with(kIncompleteListLine)) {
+    co_return session.reply().Error(
+        "ERR not every host has answered, so some of those connections may stay open");
+  }
+  const ConnectionId own = session.seat.id();
+  const bool caller_too = !kill->spares_caller && kill->query.id.value_or(own) == own &&
+                          kill->query.subscribed != (session.subscriptions.size() == 0);
+  session.quitting = session.quitting || caller_too;
+  session.reply().Integer(std::ranges::count(here + *elsewhere, '\n') + (caller_too ? 1 : 0));
 }
 
 }  // namespace neap::redis

@@ -1,6 +1,9 @@
-// redis/client_list.h: CLIENT LIST, which shows a tenant its connections to every host.
+// redis/client_list.h: CLIENT LIST and CLIENT KILL, which reach a tenant's connections to every
+// host.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,6 +16,16 @@ namespace neap::redis {
 struct Commons;
 struct Session;
 
+// Which of a tenant's connections to list.
+struct ClientQuery {
+  std::optional<std::uint64_t> id;
+  std::optional<std::uint64_t> except;
+  std::optional<bool> subscribed;
+  bool close = false;  // Them too.
+
+  bool operator==(const ClientQuery&) const = default;
+};
+
 // The last line of a list that may lack some. An error would stop RQ's workers from starting while
 // any host is away, and a line of another form would break the clients that parse the list.
 inline constexpr std::string_view kIncompleteListLine =
@@ -20,9 +33,10 @@ inline constexpr std::string_view kIncompleteListLine =
 
 // Its line in the list. It must be logged in.
 [[nodiscard]] std::string DescribeClient(const Session& session);
-// The lines of the database's connections to this host.
-Task<std::string> DescribeClients(const Commons& commons, DbId db);
+// The lines of those of the database's connections to this host.
+Task<std::string> VisitClients(const Commons& commons, DbId db, ClientQuery query);
 // `filter` is what follows LIST.
 Task<> ListClients(Session& session, Args filter);
+Task<> KillClients(Session& session, Args args);
 
 }  // namespace neap::redis

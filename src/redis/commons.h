@@ -16,6 +16,8 @@
 #include "redis/pubsub/listener.h"
 #include "redis/sent_scripts.h"
 #include "redis/server.h"
+#include "redis/statistics.h"
+#include "tenancy/backlog.h"
 #include "tenancy/shares.h"
 
 namespace neap::redis {
@@ -31,7 +33,9 @@ struct Presence {
 
   ScriptTexts scripts;
   std::shared_ptr<tenancy::Share> share;
+  Statistics* statistics = nullptr;
   std::map<ConnectionId, const Session*> sessions;
+  std::size_t blocked = 0;  // Of those.
   // CLIENT LIST calls every host. So one list is gathered at a time, for all who have asked by
   // then.
   Semaphore listing{1};
@@ -49,11 +53,15 @@ struct Commons {
   Server::Options options;
   Address address;
   bool draining = false;
+  Uptime started = runtime.Now();
+  std::function<void(ConnectionId)> close;  // In the next turn.
 
   Counters counters;
   Stalls stalls{runtime};
-  Desks desks{runtime, backend, counters, options};
-  Cursors cursors{runtime, shares};
+  tenancy::Arrears arrears;
+  std::map<DbId, Statistics> statistics;  // They outlast a tenant's connections for a while.
+  Uptime statistics_swept = started;
+  Desks desks{runtime, backend, counters, shares, statistics, options};
   pubsub::Listeners listeners{runtime};
   std::map<DbId, Presence> present;  // Not by name, which may go to another database.
   std::set<ConnectionId> guests;     // Those that have not logged in, oldest first.
@@ -100,6 +108,7 @@ class Seat {
   void Leave();
 
   [[nodiscard]] ConnectionId id() const { return id_; }
+  [[nodiscard]] tenancy::Traffic& traffic() const { return *traffic_; }
   // Only between Join and Leave.
   [[nodiscard]] Presence& presence() const { return presence_->second; }
 
@@ -113,6 +122,7 @@ class Seat {
   Commons& commons_;
   ConnectionId id_;
   std::map<DbId, Presence>::value_type* presence_ = nullptr;
+  tenancy::Traffic* traffic_ = &commons_.shares.guests_traffic();
 };
 
 }  // namespace neap::redis

@@ -18,6 +18,11 @@ constexpr Duration kSendingTime = 500ms;
 
 constexpr std::size_t kParseCost = kOperationCost / 4;
 
+// In an overload, reading every socket in every turn would take half of the loop's time.
+constexpr Duration kBetweenReads = 25ms;
+constexpr std::string_view kOverloaded = "TRYAGAIN overloaded";
+constexpr std::string_view kOverloadedReply = "-TRYAGAIN overloaded\r\n";
+
 }  // namespace
 
 using Status = RequestParser::Status;
@@ -56,7 +61,7 @@ bool Connection::roomy() const { return session_.seat.requests.Fits(request_byte
 
 std::size_t Connection::appetite_bytes() const {
   const tenancy::Turns::Line& line = session_.seat.pace.line();
-  if (line.resting()) return kSipBytes;
+  if (line.resting() && !backlog_.suspected()) return kSipBytes;
   if (roomy()) return line.turns().shared() ? kReadAheadBytes : kGulpBytes;
   const std::size_t granted = session_.seat.requests.granted_bytes();
   const std::size_t held = parser_.held_bytes() + session_.held_bytes();
@@ -67,14 +72,24 @@ void Connection::OnData(std::string_view bytes) {
   if (stream_->TakeHeldUp()) attendance_.OnLostTime();
   attendance_.OnInput(stream_->TakeReadAt().value_or(commons_.runtime.Now()),
                       /*first=*/parser_.fed_bytes() == 0);
+  bool drained = false;
+  if (!awaiting_input_ || backlog_.any()) {
+    // A desk cuts input wherever its own buffer ends. And TLS makes a full read shorter.
+    drained = stream_->lent() ? bytes.ends_with('\n') : bytes.size() < appetite_bytes() / 2;
+    backlog_.OnEarlyInput(bytes, drained, commons_.runtime.Now());
+  }
   const bool was_roomy = roomy();
   parser_.Feed(bytes);
+  session_.seat.traffic().received_bytes += bytes.size();
   // All of a turn's reads come before any is parsed, so a crowd of connections must be stopped
   // here.
-  if (bytes.size() > kSipBytes) session_.seat.pace.line().ChargeNow(bytes.size());
+  if (bytes.size() > kSipBytes) session_.seat.pace.line().ChargeNow(InputCost(bytes.size()));
   std::ignore = session_.seat.requests.TryHold(request_bytes());  // A sip need not fit.
-  const bool enough = !was_roomy || parser_.fed_bytes() >= kReadAheadBytes;
-  if (!std::exchange(awaiting_input_, false) && enough) SetPaused(true);
+  const bool enough = !was_roomy || (parser_.fed_bytes() >= kReadAheadBytes && !ReadsFarAhead());
+  if (!std::exchange(awaiting_input_, false) && (enough || (drained && backlog_.has_refused()))) {
+    SetPaused(true);
+    if (backlog_.suspected()) next_read_.Set(kBetweenReads, [this] { ReadOnIfRoom(); });
+  }
   Wake();
 }
 
@@ -98,24 +113,36 @@ Task<> Connection::Serve() {
       attendance_.OnCaughtUp();
     }
     const Status status = parser_.Next(session_.tenant != nullptr);
-    pace.Charge(fed_bytes - parser_.fed_bytes() + (status == Status::kIncomplete ? 0 : kParseCost));
+    pace.Charge(InputCost(fed_bytes - parser_.fed_bytes() +
+                          (status == Status::kIncomplete ? 0 : kParseCost)));
     if (status == Status::kRequest) ++commons_.counters.commands, ++commands_;
+    if (status == Status::kRequest) ++session_.seat.traffic().requests;
     if (status != Status::kIncomplete) EndSending(status == Status::kRequest);
     const Args args = parser_.args();
-    if (status == Status::kRequest) NoteScripts(session_, args);
-    const auto batched = status == Status::kRequest ? session_.Batchable(args) : std::nullopt;
-    if (batched && SizeBytes(args) >= kGradualBytes) {
-      co_await session_.AddGradually(*batched, args);
-    } else if (batched) {
-      session_.batch.Add(*batched, session_.profile.family, args);
+    const Signature* const plain = status == Status::kRequest ? session_.Batchable(args) : nullptr;
+    if (status == Status::kRequest && backlog_.TooLate(parser_.unparsed_bytes()) &&
+        RefuseAsLate(plain != nullptr)) {
+      continue;
     }
+    if (status == Status::kRequest) NoteScripts(session_, args);
+    if (plain != nullptr) {
+      session_.called.Add(*plain);
+      if (SizeBytes(args) >= kGradualBytes) {
+        co_await session_.AddGradually(plain->access, args);
+      } else {
+        session_.batch.Add(plain->access, session_.profile.family, args);
+      }
+    }
+    const bool batched = plain != nullptr || (status == Status::kRequest && session_.Defer(args));
     if (batched && !batch_is_full()) continue;
 
     if (batched) parser_.Release();
     while (session_.has_batch() && !abandoned_) {
       co_await session_.RunBatch();
       if (session_.has_batch() || batched) co_await EndTurn();
+      if (backlog_.any()) ReviewBacklog();
     }
+    session_.ReportCalls();
     if (!batched && !abandoned_) co_await Answer(status);
     if (!sending_deadline_.pending()) session_.intake.reset();
     if (session_.out.text().size() > std::min(kTurnBytes, max_unsent_bytes())) co_await EndTurn();
@@ -124,18 +151,66 @@ Task<> Connection::Serve() {
   finished_();
 }
 
+// At the usual price, a tenant's turns would not suffice even to refuse all that it sends.
+std::size_t Connection::InputCost(std::size_t usual) const {
+  return backlog_.has_refused() ? usual / 8 : usual;
+}
+
+void Connection::ReviewBacklog() {
+  backlog_.Review(parser_.unparsed_bytes(), session_.batch.size_bytes(),
+                  {session_.tenant->id(), session_.seat.pace.line().charged()},
+                  commons_.runtime.Now());
+  if (!session_.has_batch() && backlog_.TooLate(parser_.unparsed_bytes())) {
+    Rare<"redis: commands are refused in an overload">();
+    ++commons_.counters.refused_batches;
+    session_.seat.presence().share->account->NoteRefusal(tenancy::Want::kTime);
+  }
+  ReadOnIfRoom();
+}
+
+void Connection::ReadOnIfRoom() {
+  if (paused_ && !making_room_ && !awaited_intake_ && roomy() && ReadsFarAhead()) SetPaused(false);
+}
+
+bool Connection::ReadsFarAhead() {
+  if (!backlog_.any() || !session_.tenant) return false;
+  const tenancy::Account& account = *session_.seat.presence().share->account;
+  return backlog_.ShouldRead(parser_.unparsed_bytes(),
+                             {account.held_bytes(), account.limit_bytes(tenancy::Use::kRequests)},
+                             commons_.runtime.Now());
+}
+
+// Replies keep their order, since nothing is refused behind a command that has yet to run. A
+// transaction is refused only whole, at its EXEC, and nothing that changes the session ever is.
+bool Connection::RefuseAsLate(bool batchable) {
+  if (session_.has_batch()) return false;
+  const Args args = parser_.args();
+  if (batchable) {
+    session_.out.text().append(kOverloadedReply);
+  } else if (session_.in_short_block && IsWord(args[0], "exec") && session_.Defer(args)) {
+    session_.batch.Refuse(Access::kRead, kOverloaded, session_.out.text());
+  } else {
+    return false;
+  }
+  ++session_.seat.traffic().refusals;
+  return true;
+}
+
 Task<> Connection::Answer(Status status) {
+  session_.OpenShortBlock();
   switch (status) {
     case Status::kRequest:
       session_.seat.pace.StartClock();
       co_await session_.Handle(parser_.args());
       session_.seat.pace.ReadClock();
+      if (!session_.has_batch()) session_.ReportCalls();
       break;
     case Status::kIncomplete:
       co_await AwaitInput();
       break;
     case Status::kRefused:
       ++commons_.counters.limit_refusals;
+      ++session_.seat.traffic().refusals;
       session_.Reject(parser_.error(), parser_.name());
       break;
     case Status::kBroken:
@@ -158,6 +233,7 @@ Task<> Connection::AwaitInput() {
       session_.quitting = true;
       co_return;
     }
+    if (backlog_.any() && parser_.empty()) backlog_.OnCaughtUp(/*drained=*/!paused_);
     SetPaused(false);
     OfferToDesks();
     awaiting_input_ = true;
@@ -292,6 +368,7 @@ void Connection::Flush() {
     const Written write{out.size(), out.capacity()};
     stream_->Write(session_.out.Share());
     session_.out.Reset();
+    session_.seat.traffic().sent_bytes += write.size_bytes;
     attendance_.OnReply();
     // A client that has gone may have left thousands of large reads. Small commands are finished.
     if (write.size_bytes >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;

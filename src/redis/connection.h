@@ -44,11 +44,17 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   Task<bool> MakeRoomForRequest();
   void EndSending(bool whole);
   Task<> EndTurn();
+  void ReviewBacklog();
+  void ReadOnIfRoom();
+  // Answers the request that has just been parsed, unless it is one that must run.
+  bool RefuseAsLate(bool batchable);
   void Flush();
   void SetPaused(bool paused);
   void TimeLogin();
 
   [[nodiscard]] bool batch_is_full();
+  [[nodiscard]] bool ReadsFarAhead();
+  [[nodiscard]] std::size_t InputCost(std::size_t usual) const;
   [[nodiscard]] std::size_t request_bytes() const;
   // Whether its tenant has room for all that one read could bring.
   [[nodiscard]] bool roomy() const;
@@ -60,6 +66,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   Session session_;
   std::unique_ptr<Lendable> stream_;
   Attendance attendance_{commons_.runtime, commons_.stalls, *stream_};
+  tenancy::Backlog backlog_{commons_.arrears};
   std::uint64_t commands_ = 0;  // Since it last awaited input.
 
   bool awaiting_input_ = false;
@@ -80,6 +87,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   bool making_room_ = false;  // Its claim covers bytes that have yet to come.
   io::Timer sending_deadline_;
   io::Timer login_deadline_;
+  io::Timer next_read_{commons_.runtime};
   Scope scope_;
 };
 

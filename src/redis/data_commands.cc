@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "collections/field_expiry.h"
 #include "redis/limits.h"
 #include "redis/pubsub/board.h"
 
@@ -18,7 +19,8 @@ bool NamesLimit(std::string_view message) {
 
 // Redis would have done the command, so a script or a transaction must not go on without it.
 bool RedisLacks(std::string_view refusal) {
-  return NamesLimit(refusal) || refusal == collections::Incomplete().value().message;
+  return NamesLimit(refusal) || refusal == collections::Incomplete().value().message ||
+         refusal == collections::FieldsCannotExpireYet().value().message;
 }
 
 constexpr std::size_t kShortReplyBytes = 64;
@@ -63,13 +65,15 @@ Result<engine::Expiry> Call::MovableLifeStart() const {
 
 void Call::Put(std::string_view name, std::string_view value,
                std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= PeekTime()) return transaction.Delete(family, name);
+  if (transaction.HasPassed(expiry)) return transaction.Delete(family, name);
   transaction.Put(family, name, value, expiry);
 }
 
 void Call::SetExpiry(std::string_view name, const engine::Value& old,
                      std::optional<engine::Expiry> expiry) {
-  if (expiry && *expiry <= PeekTime()) return Delete(name, old);
+  if (transaction.HasPassed(expiry)) return Delete(name, old);
+  if (const auto head = collections::ExpiringHead::Of(old))
+    return collections::PutHead(transaction, {family, name}, *head, expiry);
   transaction.Put(family, {name, old.bytes.view(), expiry, false, old.typed});
 }
 
@@ -78,6 +82,7 @@ void Call::Begin(Args words) {
   past_limit = too_long = false;
   reply_start = reply.position();
   written_before = transaction.written_bytes();
+  published_before = footer.published.size();
 }
 
 Result<> Call::Conclude(Result<> ran) {
@@ -85,12 +90,13 @@ Result<> Call::Conclude(Result<> ran) {
   past_limit = past_limit || ran || RedisLacks(ran.error().message);
   transaction.Undo(written_before);
   reply.Rewind(reply_start);
-  if (ran) {
-    reply.Error("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);
-  } else {
-    reply.Error(ran.error().message);
-  }
+  footer.published.resize(published_before);
+  reply.Error(ran ? ReplyTooLarge() : ran.error().message);
   return {};
+}
+
+std::string ReplyTooLarge() {
+  return fmt::format("ERR reply is too large: the limit is {} MiB", kMaxMessageBytes / kMiB);
 }
 
 bool Call::PayForReply(std::size_t more_bytes) {
@@ -135,7 +141,8 @@ const CommandTable<DataCommand>& DataCommands() {
       TableCommands(),       ListCommands(),        SortedSetCommands(), SortedRangeCommands(),
       AlgebraCommands(),     MovingCommands(),      SortCommands(),      BitCommands(),
       SubsequenceCommands(), ScriptCommands(),      StreamCommands(),    StreamReadCommands(),
-      StreamGroupCommands(), StreamClaimCommands(), pubsub::Commands(),  Aliases(first)};
+      StreamGroupCommands(), StreamClaimCommands(), pubsub::Commands(),  DumpCommands(),
+      GeoCommands(),         HyperLogLogCommands(), Aliases(first),      ExpiringFieldCommands()};
   return all;
 }
 

@@ -92,14 +92,17 @@ struct Call {
   FamilyIndex family = 0;
   Args args;
   Venue venue;
+  const Header& header;
 
   std::size_t reply_start = 0;
   std::size_t reply_limit = 0;  // Both are positions in `reply`.
   std::size_t written_before = 0;
+  std::size_t published_before = 0;
   std::optional<Instant> resumed;         // See Header.
   std::optional<Instant> looked;          // Likewise.
   std::optional<std::string_view> group;  // For which it blocks.
   bool in_script = false;
+  bool may_write = false;    // As its batch says.
   bool may_wait = false;     // See redis/blocking.h.
   bool past_limit = false;   // The command met a limit that Redis lacks.
   bool too_long = false;     // It met the limit on a string, which in Redis is a setting.
@@ -134,12 +137,15 @@ using Found = std::optional<engine::Value>;
   return found;
 }
 
+[[nodiscard]] std::string ReplyTooLarge();
+
 // It tells one value, with its expiry, from another.
 [[nodiscard]] std::uint64_t Digest(const Found& value);
 
 // Those that a session passes on as they come, and those that it makes up.
 const CommandTable<DataCommand>& DataCommands();
 const CommandTable<DataCommand>& InternalSteps();
+[[nodiscard]] bool IsScript(std::string_view command);
 
 std::span<const DataCommand> SetCommands();
 std::span<const DataCommand> StringCommands();
@@ -147,21 +153,27 @@ std::span<const DataCommand> KeyCommands();
 std::span<const DataCommand> RangeCommands();
 std::span<const DataCommand> RangeSteps();
 std::span<const DataCommand> TableCommands();
+std::span<const DataCommand> ExpiringFieldCommands();
 std::span<const DataCommand> ListCommands();
 std::span<const DataCommand> SortedSetCommands();
 std::span<const DataCommand> SortedRangeCommands();
 std::span<const DataCommand> AlgebraCommands();
+std::span<const DataCommand> GeoCommands();
+std::span<const DataCommand> HyperLogLogCommands();
 std::span<const DataCommand> MovingCommands();
+std::span<const DataCommand> DumpCommands();
 std::span<const DataCommand> SortCommands();
 std::span<const DataCommand> BitCommands();
 std::span<const DataCommand> SubsequenceCommands();
 std::span<const DataCommand> ScriptCommands();
+std::span<const DataCommand> ScriptSteps();
 std::span<const DataCommand> StreamCommands();
 std::span<const DataCommand> StreamReadCommands();
 std::span<const DataCommand> StreamGroupCommands();
 std::span<const DataCommand> StreamClaimCommands();
 
 Task<Result<>> RandomKey(Call& call);
+Task<Result<>> MemoryUsage(Call& call);
 // The latest that the database's time may be. Keys expire by that.
 Task<Result<>> TellTime(Call& call);
 

@@ -15,18 +15,17 @@ constexpr std::size_t kCommandsAtOnce = 64;
 // Of reads, to be worth cutting from a pipeline that has other commands.
 constexpr std::size_t kLeastStretch = 4;
 // A visit that holds up the loop may last as long as the desk waited for it, or else this long.
-constexpr Duration kLeastVisit = 50us;
+constexpr Duration kLeastVisit = 5us;
 
-// The cache learns only from reads on the loop. So one batch in so many goes there if it misses.
-constexpr std::uint64_t kBatchesPerLesson = 64;
-
-// A read of particular keys. Whether a glance is enough for it shows only when it is tried.
-bool IsSimpleRead(Args args) {
+// Null unless it reads particular keys. Whether a glance is enough for it shows only when it is
+// tried.
+const Signature* SignatureIfSimpleRead(Args args) {
   const DataCommand* const command = DataCommands().Find(args[0]);
-  if (command == nullptr || command->flags != DataCommand::kNone) return false;
+  if (command == nullptr || command->flags != DataCommand::kNone) return nullptr;
   const Signature& signature = command->signature;
-  return signature.access == Access::kRead && signature.keys != Keys::kNone &&
-         signature.Accepts(args) && signature.KeysFit(args);
+  const bool simple = signature.access == Access::kRead && signature.keys != Keys::kNone &&
+                      signature.Accepts(args) && signature.KeysFit(args);
+  return simple ? &signature : nullptr;
 }
 
 }  // namespace
@@ -143,7 +142,14 @@ std::unique_ptr<Desk::Client> Desk::Remove(LoanId id) {
 void Desk::OnInput(Client& client) {
   client.PauseIfFull();
   if (client.input.empty() || client.held || client.withholding || client.given_up) return;
-  if (!client.pass) return PassOn(client, client.input.size());
+  if (client.reads.under_way()) return;
+  if (!client.pass) {
+    // They would wait for the same answer on the loop, and the slower that is, the more would come.
+    if (client.heard_bytes < client.passed_on_bytes && OnlyReads(client.input)) {
+      return Rare<"redis: a desk kept reads that came behind a write">();
+    }
+    return PassOn(client, client.input.size());
+  }
   if (!client.is_linked()) queue_.push_back(client);
   AnswerSoon();
 }
@@ -176,11 +182,24 @@ void Desk::AnswerSome() {
   AnswerSoon();
 }
 
+bool Desk::OnlyReads(std::string_view input) {
+  parser_.Feed(input);
+  bool only = false;
+  for (std::size_t count = 0; count < kCommandsAtOnce && !only; ++count) {
+    const bool whole = parser_.Next(/*logged_in=*/true) == RequestParser::Status::kRequest;
+    if (!whole || SignatureIfSimpleRead(parser_.args()) == nullptr) break;
+    only = parser_.unparsed_bytes() == 0;
+  }
+  parser_.Reset();
+  return only;
+}
+
 // Makes a question of the reads at the start of the client's input, or else passes that on. Cutting
 // a pipeline costs a reply of its own, so it is done only for a stretch of reads at either end.
 bool Desk::Parse(Client& client, Question& question) {
   question.client = &client;
   question.batch.Clear();
+  question.answer.called.Clear();
   question.tried = false;
   std::size_t others_end = 0;  // Just after the last request that is not a simple read.
   std::size_t reads = 0;       // Since then.
@@ -189,10 +208,13 @@ bool Desk::Parse(Client& client, Question& question) {
     const RequestParser::Status status = parser_.Next(/*logged_in=*/true);
     if (status == RequestParser::Status::kIncomplete) break;
     const std::size_t end = client.input.size() - parser_.unparsed_bytes();
-    if (status == RequestParser::Status::kRequest && IsSimpleRead(parser_.args())) {
+    const Signature* const read =
+        status == RequestParser::Status::kRequest ? SignatureIfSimpleRead(parser_.args()) : nullptr;
+    if (read != nullptr) {
       ++reads;
       if (others_end > 0) continue;
       question.batch.Add(Access::kRead, client.pass->family, parser_.args());
+      question.answer.called.Add(*read);
       question.answer.input_bytes = end;
     } else if (others_end == 0 && reads >= kLeastStretch) {
       break;
@@ -204,6 +226,7 @@ bool Desk::Parse(Client& client, Question& question) {
   }
   parser_.Reset();
   question.answer.commands = question.batch.size();
+  question.answer.db = client.pass->db;
   if (others_end == 0 && reads > 0) return true;
   PassOn(client, reads >= kLeastStretch ? others_end : client.input.size());
   return false;
@@ -223,37 +246,40 @@ std::optional<Glanced> Desk::Try(Question& question) {
   const Pass& pass = *question.client->pass;
   Batch batch = question.batch.Seal({.protocol = pass.protocol, .room_bytes = kDeskOutputBytes});
   batch.login = pass.login;
-  const bool lesson = runtime_.random().Below(kBatchesPerLesson) == 0;
   std::string& text = question.answer.text;
   text.clear();
-  const std::optional<Glanced> glanced = backend_.Glance(
-      pass.db, batch, lesson ? engine::GlanceDepth::kCache : engine::GlanceDepth::kPageCache, text);
+  const std::optional<Glanced> glanced =
+      backend_.Glance(pass.db, batch, question.client->reads.NextDepth(), text);
   if (!glanced) return std::nullopt;
   const Result<Footer> footer = TakeFooter(text, 0);
-  return footer && footer->steps_done == question.answer.commands ? glanced : std::nullopt;
+  if (!footer || footer->must_resend()) return std::nullopt;
+  return footer->steps_done == question.answer.commands ? glanced : std::nullopt;
 }
 
 void Desk::Settle(Question& question, Uptime now) {
   Client& client = *question.client;
+  if (question.tried && question.glanced) client.reads.Forget();
   if (!question.tried) {
     Rare<"redis: a desk cut its visit short">();
   } else if (!question.glanced) {
+    if (client.reads.Start([this, &client] { OnInput(client); })) return;
     Rare<"redis: a desk left a read to the loop">();
     PassOn(client, client.input.size());
   } else if (!question.glanced->mark) {
     Tell(client, question.answer, now);
   } else {
-    Hold(client, *question.glanced->mark, question.glanced->right_until, question.answer);
+    Hold(client, question.glanced->db, *question.glanced->mark, question.glanced->right_until,
+         question.answer);
   }
   OnInput(client);
 }
 
 // Within a visit, the marks of a database are all the same.
-void Desk::Hold(Client& client, std::uint64_t mark, Instant right_until, const Answer& answer) {
+void Desk::Hold(Client& client, DbId db, std::uint64_t mark, Instant right_until,
+                const Answer& answer) {
   client.held = answer;
-  const auto same = std::ranges::find(unconfirmed_, client.pass->db, &AskToConfirm::db);
-  AskToConfirm& note =
-      same != unconfirmed_.end() ? *same : unconfirmed_.emplace_back(client.pass->db, mark);
+  const auto same = std::ranges::find(unconfirmed_, db, &AskToConfirm::db);
+  AskToConfirm& note = same != unconfirmed_.end() ? *same : unconfirmed_.emplace_back(db, mark);
   note.right_until = std::min(note.right_until, right_until);
   note.loans.push_back(client.id);
 }
@@ -263,13 +289,19 @@ void Desk::Tell(Client& client, Answer answer, Uptime now) {
   client.input.erase(0, answer.input_bytes);
   client.answered_commands += answer.commands;
   ++report_.batches;
-  report_.read_times.Add(now - answer.asked);
+  auto& [traffic, called] = report_.uses[answer.db];
+  called.Add(answer.called, now - answer.asked);
+  traffic.requests += answer.commands;
+  traffic.received_bytes += answer.input_bytes;
+  traffic.sent_bytes += answer.text.size();
+  traffic.read_times.Add(now - answer.asked);
   Write(client, std::move(answer.text));
 }
 
 void Desk::PassOn(Client& client, std::size_t bytes) {
   client.unlink();
   client.pass.reset();
+  client.reads.Forget();
   client.passed_on_bytes += bytes;
   outbox_.Add(Input{client.id, client.input.substr(0, bytes), client.read_at});
   client.withholding = !client.input.erase(0, bytes).empty();

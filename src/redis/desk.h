@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "io/annex.h"
+#include "redis/desk_reads.h"
 #include "redis/notes.h"
 #include "redis/parser.h"
 #include "redis/pending_batch.h"
@@ -28,7 +29,9 @@ class Desk {
     std::string text;
     std::size_t input_bytes = 0;
     std::size_t commands = 0;
+    CommandCounts called;
     Uptime asked;
+    DbId db{};
   };
 
   struct Client final : internal::Linked, io::Stream::Receiver {
@@ -47,6 +50,7 @@ class Desk {
     std::string input;
     Uptime read_at;              // Of its first byte, at the earliest.
     std::optional<Answer> held;  // Until the loop's verdict.
+    DeskReads reads{desk.runtime_, desk.fetched_bytes_};
     std::uint64_t passed_on_bytes = 0;
     std::uint64_t heard_bytes = 0;
     std::uint64_t answered_commands = 0;  // Since the last report.
@@ -77,11 +81,12 @@ class Desk {
   void OnInput(Client& client);
   void AnswerSoon();
   void AnswerSome();
+  [[nodiscard]] bool OnlyReads(std::string_view input);
   [[nodiscard]] bool Parse(Client& client, Question& question);
   void Look(std::span<Question> questions, Uptime knocked);
   [[nodiscard]] std::optional<Glanced> Try(Question& question);
   void Settle(Question& question, Uptime now);
-  void Hold(Client& client, std::uint64_t mark, Instant right_until, const Answer& answer);
+  void Hold(Client& client, DbId db, std::uint64_t mark, Instant right_until, const Answer& answer);
   void Tell(Client& client, Answer answer, Uptime now);
   void PassOn(Client& client, std::size_t bytes);
   void Write(Client& client, std::string bytes);
@@ -91,6 +96,7 @@ class Desk {
   io::Runtime& runtime_;
   const Backend& backend_;
   Outbox<FromDesk> outbox_;
+  std::size_t fetched_bytes_ = 0;
   boost::unordered_flat_map<LoanId, std::unique_ptr<Client>> clients_;
 
   internal::LinkedList<Client> queue_;  // Those with a pass and some input.

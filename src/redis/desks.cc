@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/scheduled.h"
 #include "redis/desk.h"
 
 namespace neap::redis {
@@ -33,11 +34,13 @@ Desks::Post::Post(Desks& desks, std::unique_ptr<io::Annex> opened)
   annex->House(std::move(made));
 }
 
-Desks::Desks(io::Runtime& runtime, Backend& backend, Counters& counters,
-             const Server::Options& options)
+Desks::Desks(io::Runtime& runtime, Backend& backend, Counters& counters, tenancy::Shares& shares,
+             std::map<DbId, Statistics>& statistics, const Server::Options& options)
     : runtime_(runtime),
       backend_(backend),
       counters_(counters),
+      shares_(shares),
+      statistics_(statistics),
       most_(options.max_desks),
       restless_(options.restless),
       review_(runtime) {}
@@ -128,7 +131,16 @@ void Desks::On(Post& post, Report& note) {
   post.asked_in.reset();
   post.cores = ToSeconds(note.worked) / ToSeconds(std::max(note.elapsed, kPeriod / 2));
   counters_.batches += note.batches;
-  counters_.read_times.Add(note.read_times);
+  std::uint64_t requests = 0;
+  for (const auto& [db, use] : note.uses) requests += use.traffic.requests;
+  for (auto& [db, use] : note.uses) {
+    auto& [traffic, called] = use;
+    if (const auto kept = statistics_.find(db); kept != statistics_.end())
+      kept->second.commands.Add(called);
+    counters_.read_times.Add(traffic.read_times);
+    traffic.work_ns = note.worked / 1ns * traffic.requests / std::max<std::uint64_t>(requests, 1);
+    if (const auto share = shares_.Find(db)) share->traffic.Add(traffic);
+  }
   for (const auto& [id, commands] : note.answered) {
     counters_.commands += commands;
     answered_ += commands;
@@ -170,6 +182,11 @@ Workload Desks::EndPeriod() {
                     .commands_per_s = static_cast<double>(all) / seconds,
                     .connections = std::exchange(active_connections_, 0)};
   for (const Post& post : posts_) workload.desks_cores += Stuck(post) ? 0 : post.cores;
+  for (std::size_t i = 0; i < open_; ++i) {
+    const auto* const thread = dynamic_cast<const io::Scheduled*>(posts_[i].annex.get());
+    const Duration queued = thread != nullptr ? thread->Queued() : Duration::zero();
+    workload.desks_queued += ToSeconds(queued - std::exchange(posts_[i].queued, queued)) / seconds;
+  }
 
   for (const auto& [db, commands] : commands_) {
     const bool busy = !workload.light() && commands * kQuietDivisor * commands_.size() >= all;

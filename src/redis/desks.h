@@ -12,6 +12,7 @@
 #include "redis/lendable.h"
 #include "redis/server.h"
 #include "redis/staffing.h"
+#include "redis/statistics.h"
 
 namespace neap::redis {
 
@@ -20,7 +21,8 @@ class Desk;
 // It must outlive its Lendables.
 class Desks {
  public:
-  Desks(io::Runtime& runtime, Backend& backend, Counters& counters, const Server::Options& options);
+  Desks(io::Runtime& runtime, Backend& backend, Counters& counters, tenancy::Shares& shares,
+        std::map<DbId, Statistics>& statistics, const Server::Options& options);
 
   // It opens none before this.
   void Start(io::Network& network) { network_ = &network; }
@@ -40,6 +42,7 @@ class Desks {
     Outbox<ToDesk> outbox;
     std::size_t loans = 0;
     double cores = 0;                       // By its last report.
+    Duration queued{};                      // As of the last period.
     std::optional<std::uint64_t> asked_in;  // The period, until it reports.
   };
 
@@ -70,6 +73,8 @@ class Desks {
   io::Runtime& runtime_;
   Backend& backend_;
   Counters& counters_;
+  tenancy::Shares& shares_;
+  std::map<DbId, Statistics>& statistics_;
   io::Network* network_ = nullptr;
   std::size_t most_;
   bool restless_;

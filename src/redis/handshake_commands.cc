@@ -1,8 +1,8 @@
 // The commands that set a connection up, test it and end it.
 #include "redis/arguments.h"
-#include "redis/client_list.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
+#include "redis/spanning.h"
 
 namespace neap::redis {
 namespace {
@@ -12,26 +12,59 @@ constexpr std::string_view kNoUser = "default";
 // Slows guessing, and the catalog lookups that wrong names cause.
 constexpr Duration kWrongPasswordDelay = 20ms;
 
-// Sets `database` to the name that the result is about.
-Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view user,
-                                                 std::string_view password, std::string& database) {
+// A database's name, then "/cluster" for a cluster client, and perhaps its family, as in
+// "big/cluster/2". Such a client can't SELECT.
+struct User {
+  explicit User(std::string_view name = {}) : database(name) {
+    constexpr std::string_view kMark = "/cluster";
+    const std::size_t mark = name.find(kMark);
+    if (mark == std::string_view::npos) return;
+    const std::string_view rest = name.substr(mark + kMark.size());
+    if (rest.starts_with('/')) family = ParseInteger(rest.substr(1));
+    cluster = rest.empty() || family >= 0;
+    if (cluster) database = name.substr(0, mark);
+  }
+
+  std::string_view database;
+  bool cluster = false;
+  std::optional<std::int64_t> family;
+};
+
+Task<Result<std::unique_ptr<Tenant>>> FindTenant(Backend& backend, std::string_view name,
+                                                 std::string_view password, User& user) {
   if (const std::size_t colon = password.find(':');
-      user == kNoUser && colon != std::string_view::npos) {
-    database = password.substr(0, colon);
-    auto tenant = co_await backend.LogIn(database, std::string(password.substr(colon + 1)));
+      name == kNoUser && colon != std::string_view::npos) {
+    user = User(password.substr(0, colon));
+    auto tenant =
+        co_await backend.LogIn(std::string(user.database), std::string(password.substr(colon + 1)));
     if (tenant || tenant.error().kind != ErrorKind::kInvalid) co_return tenant;
   }
-  database = user;
-  co_return co_await backend.LogIn(database, std::string(password));
+  user = User(name);
+  co_return co_await backend.LogIn(std::string(user.database), std::string(password));
+}
+
+Task<Result<bool>> HasFamily(Tenant& tenant, std::int64_t family) {
+  const auto known = [&] { return std::cmp_less(family, tenant.families()); };
+  // It may have been added a moment ago.
+  if (!known()) NEAP_CO_TRY(co_await tenant.Refresh());
+  co_return family >= 0 && known();
 }
 
 // Replies only if it fails, which leaves the session as it was.
 Task<bool> LogIn(Session& session, std::string_view user, std::string_view password) {
   Commons& commons = session.commons;
   Result<std::unique_ptr<Tenant>> tenant = Failure(Error{});
-  std::string database;
+  User parsed;
   if (user.size() + password.size() <= kMaxRequestBytesBeforeLogin) {
-    tenant = co_await FindTenant(commons.backend, user, password, database);
+    tenant = co_await FindTenant(commons.backend, user, password, parsed);
+    if (tenant && parsed.family) {
+      const Result<bool> found = co_await HasFamily(**tenant, *parsed.family);
+      if (!found) tenant = Failure(found.error());
+      if (found && !*found) {
+        session.reply().Error(NoSuchFamily().value().message);
+        co_return false;
+      }
+    }
   }
   if (!tenant && tenant.error().kind == ErrorKind::kInvalid) {
     ++commons.counters.failed_logins;
@@ -41,7 +74,7 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   }
   if (!tenant) {
     // What the client has sent after this would go to the wrong database.
-    if (session.tenant && session.tenant->name() != database) session.quitting = true;
+    if (session.tenant && session.tenant->name() != parsed.database) session.quitting = true;
     session.reply().Error(NotDone(tenant.error()));
     co_return false;
   }
@@ -62,6 +95,9 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     session.seat.Join(**tenant, session);
   }
   session.tenant = std::move(*tenant);
+  session.cluster_client = parsed.cluster;
+  session.slots_at_login = parsed.cluster ? ListedSlots(session) : SlotSet();
+  if (parsed.family) session.profile.family = static_cast<FamilyIndex>(*parsed.family);
   co_return true;
 }
 
@@ -98,7 +134,7 @@ void Introduce(Session& session) {
   field("version").Bulk(kRedisVersion);
   field("proto").Integer(session.profile.protocol == Protocol::kResp3 ? 3 : 2);
   field("id").Integer(session.seat.id());
-  field("mode").Bulk("standalone");
+  field("mode").Bulk(session.cluster_client ? "cluster" : "standalone");
   field("role").Bulk("master");
   field("modules").Array(0);
 }
@@ -143,21 +179,21 @@ Task<> Hello(Session& session, Args args) {
 Task<> Select(Session& session, Args args) {
   const auto family = ToFamilyNumber(args[1]);
   if (!family) co_return session.reply().Error(family.error().message);
-  const auto known = [&] { return std::cmp_less(*family, session.tenant->families()); };
-  // It may have been added a moment ago.
-  if (const Result<> fresh = known() ? Result<>() : co_await session.tenant->Refresh(); !fresh) {
+  const Result<bool> found = co_await HasFamily(*session.tenant, *family);
+  if (!found) {
     // What the client has sent after this would go to the wrong family.
     session.quitting = true;
     session.queued_reply.reset();
-    co_return session.reply().Error(NotDone(fresh.error()));
+    co_return session.reply().Error(NotDone(found.error()));
   }
-  if (*family < 0 || !known()) co_return session.reply().Error(NoSuchFamily().value().message);
+  if (!*found) co_return session.reply().Error(NoSuchFamily().value().message);
   session.profile.family = static_cast<FamilyIndex>(*family);
   session.reply().Ok();
 }
 
 Task<> Client(Session& session, Args args) {
   if (IsWord(args[1], "list")) co_return co_await ListClients(session, args.subspan(2));
+  if (IsWord(args[1], "kill") && args.size() > 2) co_return co_await KillClients(session, args);
   Writer reply = session.reply();
   const Profile& profile = session.profile;
   if (IsWord(args[1], "id") && args.size() == 2) {
@@ -171,7 +207,7 @@ Task<> Client(Session& session, Args args) {
   } else if (IsWord(args[1], "info") && args.size() == 2) {
     reply.Text(DescribeClient(session));
   } else {
-    UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO, INFO and LIST");
+    UnknownSubcommand(session, args, "CLIENT ID, GETNAME, SETNAME, SETINFO, INFO, LIST and KILL");
   }
 }
 

@@ -1,5 +1,7 @@
 // The commands about whether keys exist, and for how long.
+#include "collections/field_expiry.h"
 #include "redis/data_commands.h"
+#include "redis/expiry_options.h"
 #include "redis/large_values.h"
 
 namespace neap::redis {
@@ -31,48 +33,14 @@ Task<Result<>> Type(Call& call) {
   co_return {};
 }
 
-// EXPIRE's options. For the last two, a key without an expiry lives for ever.
-struct Conditions {
-  [[nodiscard]] bool Allow(std::optional<engine::Expiry> old, engine::Expiry next) const {
-    if (!old) return !has_one && !later;
-    return !has_none && (!later || next > *old) && (!earlier || next < *old);
-  }
-
-  bool has_none = false;
-  bool has_one = false;
-  bool later = false;
-  bool earlier = false;
-};
-
-// The error is a reply for the client.
-Result<Conditions> ParseConditions(Args words) {
-  Conditions conditions;
-  for (const std::string_view word : words) {
-    if (IsWord(word, "nx")) {
-      conditions.has_none = true;
-    } else if (IsWord(word, "xx")) {
-      conditions.has_one = true;
-    } else if (IsWord(word, "gt")) {
-      conditions.later = true;
-    } else if (IsWord(word, "lt")) {
-      conditions.earlier = true;
-    } else {
-      return Fail(ErrorKind::kInvalid, "ERR Unsupported option {}", Excerpt(word));
-    }
-  }
-  if (conditions.has_none && (conditions.has_one || conditions.later || conditions.earlier)) {
-    return Fail(ErrorKind::kInvalid,
-                "ERR NX and XX, GT or LT options at the same time are not compatible");
-  }
-  if (conditions.later && conditions.earlier) {
-    return Fail(ErrorKind::kInvalid, "ERR GT and LT options at the same time are not compatible");
-  }
-  return conditions;
+Result<Found> WithKeysExpiry(Result<Found> found) {
+  if (found && *found) *found = collections::WithKeysExpiry(std::move(**found));
+  return found;
 }
 
 template <const TimeUnit& Unit>
 Task<Result<>> Expire(Call& call) {
-  const auto conditions = ParseConditions(call.args.subspan(3));
+  const auto conditions = ExpiryConditions::Parse(call.args.subspan(3));
   if (!conditions) co_return call.Refuse(conditions.error().message);
   const auto amount = ParseInteger(call.args[2]);
   if (!amount) co_return call.Refuse(kNotAnInteger);
@@ -81,7 +49,7 @@ Task<Result<>> Expire(Call& call) {
   const auto expiry = Unit.ToExpiry(*amount, start);
   if (!expiry) co_return call.Refuse(InvalidExpiry(call));
 
-  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const auto value, WithKeysExpiry(co_await call.Get(call.key())));
   if (!value) co_return call.Answer(0);
   // Every key has its family's TTL, so NX asks whether it has one of its own.
   const auto old = conditions->has_none ? value->own_expiry() : value->expiry;
@@ -98,7 +66,7 @@ Task<Result<>> Expire(Call& call) {
 
 template <const TimeUnit& Unit>
 Task<Result<>> TimeToLive(Call& call) {
-  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const auto value, WithKeysExpiry(co_await call.Get(call.key())));
   if (!value) co_return call.Answer(-2);
   if (!value->expiry) co_return call.Answer(-1);
   if (!Unit.from_now) call.transaction.NoteExpiry(*value->expiry, false);
@@ -109,7 +77,7 @@ Task<Result<>> TimeToLive(Call& call) {
 }
 
 Task<Result<>> Persist(Call& call) {
-  NEAP_CO_LET(const auto value, co_await call.Get(call.key()));
+  NEAP_CO_LET(const auto value, WithKeysExpiry(co_await call.Get(call.key())));
   if (value && (value->expiry || call.transaction.HasTtl(call.family))) {
     co_await SetExpiryGradually(call, call.key(), *value, std::nullopt);
   }

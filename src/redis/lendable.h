@@ -36,6 +36,7 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   [[nodiscard]] bool hung_up() const override { return anywhere_.hung_up(); }
   void Abort() override;
 
+  [[nodiscard]] bool lent() const { return !stream_; }
   // Whether its desk has been stuck since this was last asked, so that its input may be old.
   [[nodiscard]] bool TakeHeldUp() { return std::exchange(held_up_, false); }
   // During Receiver::OnData: when a desk read those bytes, if one did.

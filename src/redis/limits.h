@@ -44,6 +44,8 @@ inline constexpr std::size_t kMaxInterests = 1024;
 
 // What a connection may always buffer in each direction, however much the others hold.
 inline constexpr std::size_t kGuaranteedBytes = 8 * kKiB;
+// Room for replies that a batch sets aside unasked, if its tenant has it.
+inline constexpr std::size_t kUsualRoomBytes = 64 * kKiB;
 // A client that is holding us up is disconnected if it reads nothing for this long.
 inline constexpr Duration kReadPatience = 10s;
 

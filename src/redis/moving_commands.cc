@@ -121,6 +121,7 @@ std::span<const DataCommand> MovingCommands() {
       {{"move", 3, Access::kRestate, Keys::kFirst}, Move},
       {{"copy", -3, Access::kGrow, Keys::kFirstTwo}, Copy},
       {{"randomkey", 1, Access::kRead}, RandomKey},
+      {{"memory", -2, Access::kRead}, MemoryUsage},
       {{"object", -2, Access::kRead}, Object},
       {{"flushall", -1, Access::kShrink}, FlushAll},
   });

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -13,12 +14,13 @@
 #include <variant>
 #include <vector>
 
-#include "base/histogram.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
+#include "redis/command_counts.h"
 #include "redis/limits.h"
 #include "redis/writer.h"
+#include "tenancy/traffic.h"
 
 namespace neap::redis {
 
@@ -101,12 +103,16 @@ struct Report {
     LoanId id = 0;
     std::uint64_t commands = 0;
   };
+  struct Use {
+    tenancy::Traffic traffic;  // Without the work.
+    CommandCounts called;
+  };
 
   Duration elapsed{};
   Duration worked{};
   std::vector<Answered> answered;
   std::uint64_t batches = 0;
-  Histogram read_times;
+  boost::unordered_flat_map<DbId, Use> uses;
 };
 
 using FromDesk = std::variant<Input, AskForRecall, Return, AskToConfirm, Report>;

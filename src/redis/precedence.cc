@@ -9,12 +9,12 @@ namespace neap::redis {
 namespace {
 
 // These use keys that they don't name.
-constexpr auto kSweeping =
-    std::to_array<std::string_view>({"flushdb", "flushall", "delrange", "keys", "randomkey", "scan",
-                                     "dbsize", kScanStep, kCountStep, kKeyspaceStep});
+constexpr auto kSweeping = std::to_array<std::string_view>(
+    {"flushdb", "flushall", "delrange", "keys", "randomkey", "scan", "dbsize", kScanStep,
+     kCountStep, kKeyspaceStep, kCountFamiliesStep});
 // These reach past the client's own family.
-constexpr auto kCrossing =
-    std::to_array<std::string_view>({"flushall", "move", "copy", kKeyspaceStep});
+constexpr auto kCrossing = std::to_array<std::string_view>(
+    {"flushall", "move", "copy", kKeyspaceStep, kCountFamiliesStep});
 constexpr auto kPushes = std::to_array<std::string_view>({"lpush", "rpush", "zadd", "xadd"});
 // These change a stream, but give its readers nothing new.
 constexpr auto kBringNoNews = std::to_array<std::string_view>(
@@ -27,7 +27,7 @@ bool IsAmong(std::span<const std::string_view> names, const Signature& signature
 // Where the signature can't tell, any argument may be one.
 KeyPositions PossibleKeys(const Signature& signature) {
   const bool unknown = signature.keys == Keys::kNone || signature.name == "sort" ||
-                       signature.name.ends_with("store");
+                       signature.name.ends_with("store") || signature.name.starts_with("georadius");
   return unknown ? KeyPositions{1, -1, 1} : signature.key_positions();
 }
 
@@ -57,6 +57,40 @@ Task<bool> GiveWayAtKeys(Call& call, const Signature& signature, FamilyIndex fam
   co_return true;
 }
 
+// False if the steps may write any key. `steps` counts those that have been gone through.
+bool AddWrittenKeys(Decoder& decoder, WrittenKeys& keys, std::size_t& steps,
+                    bool in_block = false) {
+  constexpr std::size_t kMostKeys = 2 * kTurnCommands;
+  Step step;
+  while (!decoder.rest().empty()) {
+    decoder.Get(step);
+    if (decoder.failed() || step.args.empty() || steps++ == kMostKeys) return false;
+    if (step.args[0] == kBlockStep) {
+      const Bytes block(nullptr, step.args.back());
+      Decoder inner(block);
+      if (in_block || !AddWrittenKeys(inner, keys, steps, /*in_block=*/true)) return false;
+      continue;
+    }
+    const DataCommand* const command = DataCommands().Find(step.args[0]);
+    if (command == nullptr || command->signature.access <= Access::kRead) continue;
+    const Signature& signature = command->signature;
+    if (!signature.Accepts(step.args) || IsAmong(kSweeping, signature)) return false;
+    KeyPositions at = PossibleKeys(signature);
+    if (signature.name.starts_with("eval")) {
+      const std::int64_t declared = ParseInteger(step.args[2]).value_or(0);
+      if (declared <= 0 || declared > std::ssize(step.args) - 3) return false;
+      at = {3, static_cast<int>(2 + declared), 1};
+      keys.script = true;
+    }
+    const std::size_t end = (at.last < 0 ? step.args.size() : 0) + at.last + 1;
+    for (std::size_t i = at.first; i < end; i += at.step) {
+      if (keys.hashes.size() == kMostKeys) return false;
+      keys.hashes.push_back(Checksum(step.args[i].substr(0, kKiB), step.args[i].size()));
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
@@ -80,32 +114,11 @@ Task<bool> GiveWayToBlocked(Call& call, const Signature& signature) {
 }
 
 WrittenKeys KeysOf(const Batch& batch) {
-  constexpr std::size_t kMostKeys = 2 * kTurnCommands;
   WrittenKeys keys;
   Decoder decoder(batch.commands);
   if (decoder.Take<Header>().resumed) return keys;
-  Step step;
-  for (std::size_t steps = 0; !decoder.rest().empty(); ++steps) {
-    decoder.Get(step);
-    if (decoder.failed() || step.args.empty() || steps == kMostKeys) return {.any = true};
-    const DataCommand* const command = DataCommands().Find(step.args[0]);
-    if (command == nullptr || command->signature.access <= Access::kRead) continue;
-    const Signature& signature = command->signature;
-    if (!signature.Accepts(step.args) || IsAmong(kSweeping, signature)) return {.any = true};
-    KeyPositions at = PossibleKeys(signature);
-    if (signature.name.starts_with("eval")) {
-      const std::int64_t declared = ParseInteger(step.args[2]).value_or(0);
-      if (declared <= 0 || declared > std::ssize(step.args) - 3) return {.any = true};
-      at = {3, static_cast<int>(2 + declared), 1};
-      keys.script = true;
-    }
-    const std::size_t end = (at.last < 0 ? step.args.size() : 0) + at.last + 1;
-    for (std::size_t i = at.first; i < end; i += at.step) {
-      if (keys.hashes.size() == kMostKeys) return {.any = true};
-      keys.hashes.push_back(Checksum(step.args[i].substr(0, kKiB), step.args[i].size()));
-    }
-  }
-  return keys;
+  std::size_t steps = 0;
+  return AddWrittenKeys(decoder, keys, steps) ? keys : WrittenKeys{.any = true};
 }
 
 void NoteForBlocked(Call& call, const Signature& signature) {

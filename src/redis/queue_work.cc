@@ -94,7 +94,38 @@ bool IsSetup(std::string_view name, Args args) {
   return name == "xgroup" && (IsWord(args[1], "create") || IsWord(args[1], "createconsumer"));
 }
 
+// Whether any step uses a worker's key. Absent if a worker that holds a job would not send these.
+std::optional<bool> NamesWorkersKey(Decoder& decoder) {
+  constexpr int kMostSteps = 32;
+  bool workers = false;
+  Step step;
+  for (int steps = 0; !decoder.rest().empty(); ++steps) {
+    decoder.Get(step);
+    if (decoder.failed() || steps == kMostSteps) return std::nullopt;
+    if (step.args.size() < 2) continue;
+    if (step.args[0] == kAwaitStep) return std::nullopt;  // It has no job yet.
+    if (step.args[0] != kBlockStep) {
+      workers = workers || IsWorkersKey(step.args[1]) || IsJobIndex(step.args[1]);
+      continue;
+    }
+    const Bytes block(nullptr, step.args.back());
+    for (Decoder inner(block); !inner.rest().empty(); ++steps) {
+      inner.Get(step);
+      if (inner.failed() || steps + 1 == kMostSteps) return std::nullopt;
+      workers = workers ||
+                (step.args.size() > 1 && (IsWorkersKey(step.args[1]) || IsJobIndex(step.args[1])));
+    }
+  }
+  return workers;
+}
+
 }  // namespace
+
+void NoteShortBlock(Call& call) {
+  QueueWork* const work = call.transaction.queue_work();
+  if (work == nullptr || call.transaction.written_bytes() == call.written_before) return;
+  work->pipelined = work->pipelined || call.written_before > 0;
+}
 
 void NoteQueueWork(Call& call, const Signature& signature) {
   if (signature.access < Access::kShrink) return;
@@ -126,21 +157,11 @@ bool IsJobQueue(std::string_view key) {
 }
 
 bool IsWorkers(const Batch& batch, bool from_worker) {
-  constexpr int kMostSteps = 32;
   Decoder decoder(batch.commands);
   std::ignore = decoder.Take<Header>();
-  bool workers = from_worker;
-  Step step;
-  for (int steps = 0; !decoder.rest().empty(); ++steps) {
-    decoder.Get(step);
-    if (decoder.failed() || steps == kMostSteps) return false;
-    if (step.args.size() < 2) continue;
-    if (step.args[0] == kAwaitStep) return false;  // It has no job yet.
-    const std::string_view key = step.args[1];
-    workers = workers || IsWorkersKey(key) || IsJobIndex(key);
-  }
+  const std::optional<bool> named = NamesWorkersKey(decoder);
   // A script may be what stopped the primary.
-  return workers && !HasScript(batch);
+  return named && (*named || from_worker) && !HasScript(batch);
 }
 
 void NoteNewData(Call& call) {

@@ -8,6 +8,8 @@ namespace neap::redis {
 
 // Call it after each command, also one of a script's.
 void NoteQueueWork(Call& call, const Signature& signature);
+// Call it after a block that is one step of a pipeline.
+void NoteShortBlock(Call& call);
 // For a command that stores new data this time, though its signature does not say so.
 void NoteNewData(Call& call);
 

@@ -1,4 +1,6 @@
 // The commands that go through keys in order.
+#include "base/codec.h"
+#include "redis/cursors.h"
 #include "redis/data_commands.h"
 #include "redis/glob.h"
 #include "redis/info.h"
@@ -127,6 +129,36 @@ Task<Result<Matches>> FindMatches(Call& call, engine::KeyRange range, const Glob
   co_return matches;
 }
 
+// A script gives its step the new cursor, and a client's host the one that it has used. A batch may
+// be run twice, and end elsewhere each time, so each run draws a cursor of its own.
+Bookmark PlaceBookmark(Call& call, std::string next_key) {
+  const std::uint64_t given = ParseInteger(call.args[1]).value_or(0);
+  Bookmark bookmark{given, call.family_number(), std::move(next_key)};
+  if (Cursors* const cursors = call.venue.cursors) {
+    bookmark.cursor = cursors->Draw();
+    if (call.transaction.format() < Format::kV6) return bookmark;
+    bookmark.previous = given;
+    // One partition's part of a page does not say where the page ends.
+    if (call.header.slots == 0) cursors->Save(call.venue.whole, bookmark);
+  }
+  return bookmark;
+}
+
+Task<Result<>> SaveCursor(Call& call) {
+  NEAP_CO_LET(Bookmark bookmark, Decode<Bookmark>(Bytes(nullptr, call.args[1])));
+  if (call.venue.cursors != nullptr)
+    call.venue.cursors->Save(call.venue.whole, std::move(bookmark));
+  co_return {};
+}
+
+Task<Result<>> FindCursor(Call& call) {
+  NEAP_CO_LET(const Bookmark wanted, Decode<Bookmark>(Bytes(nullptr, call.args[1])));
+  if (call.venue.cursors == nullptr) co_return {};
+  if (auto found = call.venue.cursors->Use(call.venue.whole, wanted.family, wanted.cursor))
+    call.footer.bookmarks.push_back(*std::move(found));
+  co_return {};
+}
+
 Task<Result<>> ScanFrom(Call& call) {
   NEAP_CO_LET(const auto options, ParseScanOptions(call.args.subspan(3), /*takes_type=*/true));
   const Result<Glob> glob = Glob::Compile(options.pattern);
@@ -136,15 +168,16 @@ Task<Result<>> ScanFrom(Call& call) {
   NEAP_CO_LET(Matches matches, co_await FindMatches(call, std::move(range), *glob, options));
   const std::size_t bookmark_bytes = matches.next ? sizeof(Bookmark) + matches.next->size() : 0;
   if (!call.Fits(matches.resp.size() + bookmark_bytes)) co_return {};
-  call.reply.Array(2);
-  call.reply.Bulk(matches.next ? call.args[1] : "0");
-  call.reply.Array(matches.size);
-  call.reply.Raw(matches.resp);
+  std::uint64_t cursor = 0;
   if (matches.next) {
-    const std::uint64_t cursor = ParseInteger(call.args[1]).value_or(0);
-    call.footer.bookmarks.push_back({cursor, call.family_number(), std::move(*matches.next)});
+    cursor =
+        call.footer.bookmarks.emplace_back(PlaceBookmark(call, std::move(*matches.next))).cursor;
     call.footer_bytes += bookmark_bytes;
   }
+  call.reply.Array(2);
+  call.reply.Bulk(std::to_string(cursor));
+  call.reply.Array(matches.size);
+  call.reply.Raw(matches.resp);
   co_return {};
 }
 
@@ -180,9 +213,22 @@ Task<Result<>> DbSize(Call& call) {
   co_return call.Answer(keys);
 }
 
-Task<Result<>> Keyspace(Call& call) {
+std::vector<FamilyIndex> AllFamilies(Call& call) {
   std::vector<FamilyIndex> families;
   while (const auto family = call.FamilyNumbered(std::ssize(families))) families.push_back(*family);
+  return families;
+}
+
+Task<Result<>> CountFamilies(Call& call) {
+  NEAP_CO_LET(engine::Tallies tallies, co_await call.transaction.CountFamilies(
+                                           AllFamilies(call), std::string(call.args[1])));
+  call.footer.tally.next = std::move(tallies.next);
+  call.footer.families = std::move(tallies.families);
+  co_return {};
+}
+
+Task<Result<>> Keyspace(Call& call) {
+  const std::vector<FamilyIndex> families = AllFamilies(call);
   engine::Tallies tallies;
   if (call.args.size() > 2) {
     NEAP_CO_LET(tallies,
@@ -192,10 +238,10 @@ Task<Result<>> Keyspace(Call& call) {
   } else {
     for (const FamilyIndex family : families) {
       NEAP_CO_LET(const std::uint64_t keys, co_await CountInBlock(call, family));
-      tallies.keys.push_back(keys);
+      tallies.families.push_back({keys});
     }
   }
-  const std::string text = std::string(call.args[1]) + KeyspaceLines(tallies.keys);
+  const std::string text = std::string(call.args[1]) + KeyspaceLines(tallies.families);
   if (call.Fits(text.size())) call.reply.Text(text);
   co_return {};
 }
@@ -215,7 +261,10 @@ std::span<const DataCommand> RangeCommands() {
 std::span<const DataCommand> RangeSteps() {
   static constexpr auto kSteps = std::to_array<DataCommand>({
       {{kScanStep, -3, Access::kRead}, ScanFrom},
+      {{kSaveCursorStep, 2, Access::kRead}, SaveCursor},
+      {{kFindCursorStep, 2, Access::kRead}, FindCursor},
       {{kCountStep, 2, Access::kRead}, CountFrom},
+      {{kCountFamiliesStep, 2, Access::kRead}, CountFamilies},
       {{kKeyspaceStep, -2, Access::kRead}, Keyspace},
       {{"dbsize", 1, Access::kRead}, DbSize},
   });

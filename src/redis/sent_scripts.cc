@@ -6,6 +6,7 @@
 #include "redis/arguments.h"
 #include "redis/script/job.h"
 #include "redis/session.h"
+#include "redis/spanning.h"
 
 namespace neap::redis {
 namespace {
@@ -24,6 +25,8 @@ SentScripts& SentBy(Session& session) {
   return sent;
 }
 
+bool InBlock(const Session& session) { return session.block || session.in_short_block; }
+
 // Its text is in the present request.
 void List(Session& session, std::string_view sha) {
   SentScripts& sent = SentBy(session);
@@ -32,7 +35,7 @@ void List(Session& session, std::string_view sha) {
     sent.listed.clear();
     sent.unlisted = true;
   }
-  sent.listed[name] = session.block ? sent.blocks : 0;
+  sent.listed[name] = InBlock(session) ? sent.blocks : 0;
 }
 
 void NoteText(Session& session, std::string_view text) {
@@ -44,16 +47,23 @@ void NoteText(Session& session, std::string_view text) {
   List(session, sha);
 }
 
-// The error is a reply for the client.
-Task<Result<>> CheckStored(Session& session, std::string_view sha) {
+Task<Result<bool>> IsStored(Session& session, std::string_view sha) {
+  if (session.tenant->partitioned())
+    co_return (co_await FindScript(session, std::string(sha))).has_value();
   PendingBatch steps;
   steps.Add(Access::kRestate, 0, std::array<std::string_view, 3>{"script", "exists", sha});
   Batch batch = steps.Seal({.room_bytes = kGuaranteedBytes});
   batch.operations = 0;
   std::string out;
-  const Result<> ran = co_await session.tenant->Run(batch, out, nullptr);
-  if (!ran) co_return Refusal(NotDone(ran.error()));
-  if (out.starts_with("*1\r\n:1\r\n")) co_return {};
+  NEAP_CO_TRY(co_await session.tenant->Run(batch, out, nullptr));
+  co_return out.starts_with("*1\r\n:1\r\n");
+}
+
+// The error is a reply for the client.
+Task<Result<>> CheckStored(Session& session, std::string_view sha) {
+  const Result<bool> stored = co_await IsStored(session, sha);
+  if (!stored) co_return Refusal(NotDone(stored.error()));
+  if (*stored) co_return {};
   // Only on a new connection will the client send the text again.
   session.quitting = true;
   co_return Refusal("NOSCRIPT No matching script. Please use EVAL.");
@@ -92,10 +102,10 @@ void ScriptTexts::Flush() {
 void NoteScripts(Session& session, Args args) {
   if (!session.tenant) return;
   if (args.size() == 1) {
-    if (!session.block && IsWord(args[0], "multi")) ++session.sent_scripts.blocks;
+    if (!InBlock(session) && IsWord(args[0], "multi")) ++session.sent_scripts.blocks;
   } else if (IsWord(args[0], "eval")) {
     NoteText(session, args[1]);
-  } else if (session.block && IsWord(args[0], "script") && IsWord(args[1], "load")) {
+  } else if (InBlock(session) && IsWord(args[0], "script") && IsWord(args[1], "load")) {
     NoteText(session, args.back());
   } else if (IsWord(args[0], "script") && IsWord(args[1], "flush") &&
              IsFlushMode(args.subspan(2))) {

@@ -25,7 +25,7 @@ Fields Instance(std::string name, const Address& address, std::string flags, con
 
 // Any host could stand as a sentinel. The database's replicas are the ones that a client needs.
 std::vector<Fields> OtherSentinels(const Session& session, const Whereabouts& where) {
-  std::vector<Address> hosts = where.backups;
+  std::vector<Address> hosts = where.followers;
   hosts.push_back(where.primary);
   std::erase(hosts, session.commons.address);
   std::vector<Fields> sentinels;
@@ -37,7 +37,7 @@ std::vector<Fields> OtherSentinels(const Session& session, const Whereabouts& wh
 Fields Master(const Session& session, const Whereabouts& where, std::string flags = "master") {
   return Instance(session.tenant->name(), where.primary, std::move(flags),
                   {{"role-reported", "master"},
-                   {"num-slaves", std::to_string(where.backups.size())},
+                   {"num-slaves", std::to_string(where.followers.size())},
                    {"num-other-sentinels", std::to_string(OtherSentinels(session, where).size())},
                    {"quorum", "1"}});
 }
@@ -45,9 +45,9 @@ Fields Master(const Session& session, const Whereabouts& where, std::string flag
 std::vector<Fields> Replicas(const Whereabouts& where) {
   const Endpoint primary(where.primary);
   std::vector<Fields> replicas;
-  replicas.reserve(where.backups.size());
-  for (const Address& backup : where.backups) {
-    replicas.push_back(Instance(backup, backup, "slave",
+  replicas.reserve(where.followers.size());
+  for (const Address& follower : where.followers) {
+    replicas.push_back(Instance(follower, follower, "slave",
                                 {{"master-link-status", "ok"},
                                  {"master-host", primary.ip},
                                  {"master-port", primary.port}}));

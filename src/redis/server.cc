@@ -20,7 +20,9 @@ constexpr std::size_t kChecksPerTurn = 256;
 class Lobby {
  public:
   Lobby(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Server::Options options)
-      : commons{runtime, backend, shares, options}, sweep_(runtime) {}
+      : commons{runtime, backend, shares, options}, sweep_(runtime) {
+    commons.close = std::bind_front(&Lobby::Finish, this);
+  }
 
   void Admit(std::unique_ptr<io::Stream> stream) {
     if (connections_.size() >=
@@ -32,7 +34,7 @@ class Lobby {
       // Otherwise anyone could lock the tenants out, with no password.
       connections_.erase(ConnectionId{*commons.guests.begin()});
     }
-    const ConnectionId id = ++commons.counters.accepted_connections;
+    const ConnectionId id = commons.options.ids_after + ++commons.counters.accepted_connections;
     connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
     if (patrol_.empty()) patrol_.Spawn(Patrol());
   }
@@ -99,8 +101,8 @@ Task<> Server::Drain() {
   return lobby_->Drain();
 }
 
-Task<std::string> Server::ListClients(DbId db) const {
-  return DescribeClients(lobby_->commons, db);
+Task<std::string> Server::ListClients(DbId db, const ClientQuery& query) const {
+  return VisitClients(lobby_->commons, db, query);
 }
 
 Counters Server::counters() const {

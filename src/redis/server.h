@@ -49,6 +49,7 @@ class Server {
     // See redis/desk.h. A restless server opens desks and moves connections at random, for tests.
     std::size_t max_desks = 0;
     bool restless = false;
+    std::uint64_t ids_after = 0;  // Those of connections. CLIENT KILL may name another host's.
   };
 
   Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Options options);
@@ -61,7 +62,7 @@ class Server {
   Task<> Drain();
 
   // CLIENT LIST's lines for the database's connections to this server.
-  Task<std::string> ListClients(DbId db) const;
+  Task<std::string> ListClients(DbId db, const ClientQuery& query) const;
 
   [[nodiscard]] Counters counters() const;
   [[nodiscard]] DeskCounters desk_counters() const;

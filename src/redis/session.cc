@@ -1,7 +1,9 @@
 #include "redis/session.h"
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/rare.h"
+#include "collections/keys.h"
 #include "engine/quota.h"
 #include "redis/blocking.h"
 #include "redis/buffer.h"
@@ -13,8 +15,40 @@
 namespace neap::redis {
 namespace {
 
-// Room for replies that a batch sets aside unasked, if its tenant has it.
-constexpr std::size_t kUsualRoomBytes = 64 * kKiB;
+// A block of this size needs no memory claimed for it.
+constexpr std::size_t kShortBlockBytes = kGuaranteedBytes / 2;
+
+bool MayWait(const DataCommand& command, Args args) {
+  if ((command.flags & DataCommand::kWaits) == 0) return false;
+  return !command.signature.name.starts_with("xread") ||
+         std::ranges::any_of(args, [](std::string_view word) { return IsWord(word, "block"); });
+}
+
+// Of a well-formed data command that never waits.
+const Signature* SignatureIfPlain(Args args) {
+  const DataCommand* command = DataCommands().Find(args[0]);
+  if (command == nullptr || MayWait(*command, args) || !command->signature.Accepts(args) ||
+      !command->signature.KeysFit(args)) {
+    return nullptr;
+  }
+  return &command->signature;
+}
+
+bool IsAmong(std::span<const DataCommand> commands, const Signature& signature) {
+  return std::ranges::any_of(commands, [&signature](const DataCommand& command) {
+    return &command.signature == &signature;
+  });
+}
+
+// A primary of the last version lacks these commands, and would refuse all of their batch.
+bool AwaitsUpgrade(const Session& session, const Signature& signature) {
+  if (session.commons.runtime.format() >= Format::kV6) return false;
+  constexpr auto kOthers = std::to_array<std::string_view>(
+      {"delifeq", "dump", "hgetdel", "memory", "restore", "spublish"});
+  return IsAmong(ExpiringFieldCommands(), signature) || IsAmong(GeoCommands(), signature) ||
+         IsAmong(HyperLogLogCommands(), signature) ||
+         std::ranges::count(kOthers, signature.name) > 0;
+}
 
 // Why the command can't run, if it can't. The checks come in Redis's order.
 std::optional<std::string> Objection(Session& session, const Signature& signature, unsigned flags,
@@ -29,6 +63,7 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   if (session.tenant && session.tenant->dropped() && (flags & SessionCommand::kBeforeLogin) == 0) {
     return "ERR the database was dropped";
   }
+  if (AwaitsUpgrade(session, signature)) return NotUntilUpgrade(signature.name);
   if (session.block && (flags & SessionCommand::kNotInBlock) != 0) {
     return "ERR Command not allowed inside a transaction";
   }
@@ -66,14 +101,6 @@ Task<> Run(Session& session, const SessionCommand& command, Args args) {
   room ? (*at_once)(session, args) : session.reply().Error(session.OutOfMemory(room.error()));
 }
 
-// If a repeat counted against the tenant's rate, a batch could be refused for its own first try.
-Batch Seal(Session& session, const Header& header, bool repeat) {
-  Batch batch = session.batch.Seal(header);
-  batch.login = session.tenant->login();
-  if (repeat) batch.operations = 0;
-  return batch;
-}
-
 // Claims room for more than `too_little`, waiting if need be. The error is a reply for the client.
 Task<Result<std::size_t>> AwaitMoreRoom(Session& session, std::size_t too_little) {
   constexpr std::size_t kGrowth = 8;
@@ -108,14 +135,23 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
     ++session.commons.counters.batches;
     std::string& out = session.out.text();
     const std::size_t start = out.size();
-    const Result<> ran = co_await session.tenant->Run(Seal(session, header, repeat), out,
-                                                      &session.pipe.attendance());
-    Result<Footer> footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+    Result<Footer> footer;
+    bool routed = session.routed();
+    if (!routed) {
+      const Result<> ran = co_await session.tenant->RunIn(
+          0, session.Seal(session.batch, header, repeat), out, &session.pipe.attendance());
+      footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+      if (footer && footer->must_resend()) [[unlikely]] {
+        Rare<"redis: a database turns out to have partitions">();
+        TakeBackLastStep(header, *footer, out);
+        routed = repeat = footer->steps_done == 0;
+      }
+    }
+    if (routed) footer = co_await RunRouted(session, header, {repeat});
     if (!footer) Truncate(out, start);
     replies.Hold(session.unread_bytes());
     if (footer || footer.error().message != kNeedsRoom) {
-      session.expected_reply_bytes =
-          std::max(2 * (out.size() - start), session.expected_reply_bytes / 4 * 3);
+      session.ExpectReplies(out.size() - start);
       co_return footer;
     }
     Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
@@ -153,16 +189,54 @@ std::string NotDone(const Error& error) {
   return fmt::format("{} {}", passing ? "TRYAGAIN" : "ERR", error.message);
 }
 
+std::string NotUntilUpgrade(std::string_view command) {
+  return fmt::format("ERR '{}' can't be used until the cluster's upgrade is finished", command);
+}
+
 Session::~Session() { LogOut(); }
 
-std::optional<Access> Session::Batchable(Args args) const {
-  if (!tenant || block || only_listening() || lacks_family()) return std::nullopt;
-  const DataCommand* command = DataCommands().Find(args[0]);
-  if (command == nullptr || (command->flags & DataCommand::kWaits) != 0 ||
-      !command->signature.Accepts(args) || !command->signature.KeysFit(args)) {
-    return std::nullopt;
+const Signature* Session::Batchable(Args args) const {
+  if (!tenant || block || in_short_block || only_listening() || lacks_family()) return nullptr;
+  const Signature* const plain = SignatureIfPlain(args);
+  return plain == nullptr || AwaitsUpgrade(*this, *plain) ? nullptr : plain;
+}
+
+bool Session::Defer(Args args) {
+  if (!tenant || block || only_listening() || lacks_family() || tenant->dropped()) return false;
+  if (!in_short_block) {
+    in_short_block = args.size() == 1 && IsWord(args[0], "multi") && watches.keys.empty() &&
+                     !watches.failed && failed_block.watches.keys.empty() &&
+                     commons.runtime.format() >= Format::kV6;
+    const bool taken =
+        in_short_block || (args.size() > 1 && IsWord(args[0], "scan") && !cluster_client &&
+                           SizeBytes(args) < kShortBlockBytes && AddScan(*this, args));
+    if (taken) called.Add(SessionCommands().Find(args[0])->signature);
+    return taken;
   }
-  return command->signature.access;
+  if (args.size() == 1 && IsWord(args[0], "exec")) {
+    Rare<"redis: a transaction joins its pipeline">();
+    batch.AddBlock(short_block);
+    short_block.Clear();
+    in_short_block = false;
+    called.Add(SessionCommands().Find(args[0])->signature);
+    return true;
+  }
+  const Signature* const plain = SignatureIfPlain(args);
+  if (plain == nullptr || IsScript(args[0]) || SubcommandObjection(args) ||
+      short_block.size_bytes() + SizeBytes(args) + args.size() > kShortBlockBytes)
+    return false;
+  short_block.Add(plain->access, profile.family, args);
+  called.Add(*plain);
+  return true;
+}
+
+void Session::OpenShortBlock() {
+  if (!std::exchange(in_short_block, false)) return;
+  NEAP_CHECK(!block && batch.empty());
+  block = Block{.before = profile};
+  std::swap(batch, short_block);
+  reply().Ok();
+  for (std::size_t i = 0; i < batch.size(); ++i) reply().Status("QUEUED");
 }
 
 Task<> Session::AddGradually(Access access, Args args) {
@@ -170,7 +244,7 @@ Task<> Session::AddGradually(Access access, Args args) {
                               [this](std::size_t bytes) { return seat.pace.Breathe(bytes); });
 }
 
-Task<> Session::RunBatch() {
+Task<> Session::TryBatch() {
   const Result<Footer> footer = co_await Submit({});
   if (footer) {
     batch.Drop(std::max<std::size_t>(footer->steps_done, 1));
@@ -195,41 +269,67 @@ Task<> Session::RunBatch() {
 Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   header.protocol = profile.protocol;
   found_no_room = false;
-  const bool writes = batch.access() >= Access::kShrink;
-  const std::size_t bytes = batch.size_bytes();
-  const bool bulk = writes && bytes >= tenancy::Intake::kBulkBytes;
-  if (writes && pipe.attendance().doubtful()) {
+  const Load load{batch.access() >= Access::kShrink, batch.size_bytes(), header.may_wait};
+  if (MustWaitToSend(load)) co_await AwaitSending(load);
+  const Uptime began = commons.runtime.Now();
+  Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
+  NoteSent(load, began, footer || found_no_room);
+  if (footer) {
+    for (Bookmark& bookmark : footer->bookmarks)
+      commons.backend.cursors().Save(tenant->id(), std::move(bookmark));
+  }
+  if (footer || found_no_room) co_return footer;
+  co_return Failure(Explain(footer.error(), load.writes));
+}
+
+bool Session::MustWaitToSend(Load load) const {
+  return load.bulk() || (load.writes && pipe.attendance().doubtful());
+}
+
+Task<> Session::AwaitSending(Load load) {
+  if (load.writes && pipe.attendance().doubtful()) {
     co_await pipe.AwaitReader(SIZE_MAX);
     co_await pipe.attendance().AwaitEcho();
   }
-  if (bulk) co_await AwaitIntake(bytes);
-  const Uptime began = commons.runtime.Now();
-  Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
+  if (load.bulk()) co_await AwaitIntake(load.bytes);
+}
+
+// If a repeat counted against the tenant's rate, a batch could be refused for its own first try.
+Batch Session::Seal(PendingBatch& steps, const Header& header, bool repeat) const {
+  Batch sealed = steps.Seal(header);
+  sealed.login = tenant->login();
+  if (repeat) sealed.operations = 0;
+  return sealed;
+}
+
+void Session::ExpectReplies(std::size_t last_bytes) {
+  expected_reply_bytes = std::max(2 * last_bytes, expected_reply_bytes / 4 * 3);
+}
+
+void Session::NoteSent(Load load, Uptime began, bool answered) {
   const Duration took = commons.runtime.Now() - began;
-  if (bulk) {
+  if (load.bulk()) {
     tenancy::Intake& shared = seat.presence().share->intake;
-    footer || found_no_room ? shared.OnAnswered(bytes, began, began + took)
-                            : shared.OnRefused(began);
+    answered ? shared.OnAnswered(load.bytes, began, began + took) : shared.OnRefused(began);
   }
   intake.reset();
-  Histogram& times = writes ? commons.counters.write_times : commons.counters.read_times;
-  if (!header.may_wait) times.Add(took);  // It may have stayed at its primary to wait.
-  if (footer) {
-    for (Bookmark& bookmark : footer->bookmarks) {
-      commons.cursors.Save(tenant->name(), std::move(bookmark), tenant->id());
-    }
-    co_return footer;
-  }
-  const Error& error = footer.error();
+  if (load.may_wait) return;
+  (load.writes ? commons.counters.write_times : commons.counters.read_times).Add(took);
+  (load.writes ? seat.traffic().write_times : seat.traffic().read_times).Add(took);
+  batches_took += took;
+  if (took >= kSlowBatch) NoteSlowBatch(*this, took);
+}
+
+Error Session::Explain(const Error& error, bool writes) const {
   if (error.kind == ErrorKind::kUnknown && writes) {
     Rare<"redis: a write's outcome is unknown">();
     ++commons.counters.unknown_batches;
-    co_return Fail(error.kind, "{}: the write may or may not take effect: {}", kOutcomeUnknown,
-                   error.message);
+    return {error.kind, fmt::format("{}: the write may or may not take effect: {}", kOutcomeUnknown,
+                                    error.message)};
   }
-  if (found_no_room) co_return footer;
   ++commons.counters.refused_batches;
-  co_return Fail(error.kind, "{}", NotDone(error));
+  ++seat.traffic().refusals;
+  return {error.kind, NotDone(error)};
 }
 
 Task<> Session::AwaitIntake(std::size_t bytes) {
@@ -273,6 +373,7 @@ Task<> Session::Handle(Args args) {
   } else {
     batch.Add(signature->access, profile.family, args);
   }
+  called.Add(*signature);
   if (const auto known = std::exchange(queued_reply, std::nullopt)) {
     if (!known->empty()) batch.AddReply(*known);
     ConfirmQueued(*this);
@@ -288,6 +389,7 @@ Result<> Session::TryHold(std::size_t more_bytes) {
 
 std::string Session::OutOfMemory(const Error& refusal) const {
   ++commons.counters.limit_refusals;
+  ++seat.traffic().refusals;
   return "OOM " + refusal.message;
 }
 
@@ -300,6 +402,12 @@ void Session::Reject(std::string_view error, std::string_view name) {
   reply().Error(error);
 }
 
+void Session::ReportCalls() {
+  if (tenant) seat.presence().statistics->commands.Add(called, batches_took);
+  called.Clear();
+  batches_took = {};
+}
+
 void Session::Discard() {
   if (block) profile = std::move(block->before);
   block.reset();
@@ -309,10 +417,12 @@ void Session::Discard() {
 }
 
 void Session::LogOut() {
+  ReportCalls();
   Discard();
   UnsubscribeFromAll(*this);
   tenant.reset();
   sent_scripts = {};
+  partition = 0;
   intake.reset();
   seat.Leave();
 }

@@ -1,7 +1,8 @@
 // redis/session.h: what one client's commands mean, apart from how their bytes come and go.
 //
 // Data commands gather in a batch for the primary. Any other command waits for that batch and is
-// then answered here, so replies keep their order and one batch at most is in flight.
+// then answered here, so replies keep their order and one batch at most is in flight. That of a
+// partitioned database is divided: see redis/lanes.h.
 #pragma once
 
 #include <map>
@@ -11,7 +12,9 @@
 #include <string>
 
 #include "redis/commons.h"
+#include "redis/lanes.h"
 #include "redis/pending_batch.h"
+#include "redis/routing.h"
 
 namespace neap::redis {
 
@@ -35,7 +38,8 @@ struct Watches {
 
   std::set<WatchedKey, ByKey> keys;
   std::size_t size_bytes = 0;
-  bool failed = false;  // Some key could not be watched, so EXEC must not run unguarded.
+  PartitionIndex partition = 0;  // That gave the first of their marks.
+  bool failed = false;           // Some key could not be watched, so EXEC must not run unguarded.
 };
 
 // Between MULTI and EXEC. The block's steps are in the session's batch.
@@ -53,8 +57,13 @@ struct FailedBlock {
 
 struct Subscriptions {
   [[nodiscard]] std::size_t size() const { return topics.size(); }
+  // Replies count shard channels apart from the rest.
+  [[nodiscard]] std::size_t Count(bool of_shards) const {
+    return of_shards ? sharded : size() - sharded;
+  }
 
   std::set<pubsub::Topic> topics;
+  std::size_t sharded = 0;
   std::size_t size_bytes = 0;
   // Those that match a channel on which a sentinel announces, with that channel.
   std::multimap<pubsub::Topic, std::string_view> announced;
@@ -84,17 +93,35 @@ struct Session {
     ~Pipe() = default;
   };
 
+  // What is sent at one time.
+  struct Load {
+    [[nodiscard]] bool bulk() const { return writes && bytes >= tenancy::Intake::kBulkBytes; }
+
+    bool writes = false;
+    std::size_t bytes = 0;
+    bool may_wait = false;  // It may stay at its primary to wait, so its time means nothing.
+  };
+
   Session(Commons& shared, ConnectionId id, Pipe& connection)
       : commons(shared), seat(shared, id), pipe(connection) {}
   ~Session();
 
-  // What a well-formed data command needs, if it may join the batch. Absent for anything else.
-  [[nodiscard]] std::optional<Access> Batchable(Args args) const;
+  // That of a well-formed data command, if it may join the batch. Null for anything else.
+  [[nodiscard]] const Signature* Batchable(Args args) const;
   // Adds it to the batch.
   Task<> AddGradually(Access access, Args args);
+  // Takes any other command that need not wait for the batch to be run. After one that it does not
+  // take, or when the input ends, run the batch and then call OpenShortBlock.
+  [[nodiscard]] bool Defer(Args args);
+  // Makes an ordinary block of `short_block`, and answers what is in it.
+  void OpenShortBlock();
   [[nodiscard]] bool has_batch() const { return !block && !batch.empty(); }
   // Tries the batch once. That answers some of it, or rules some of it out.
-  Task<> RunBatch();
+  Task<> RunBatch() { return routed() ? lanes.Advance() : TryBatch(); }
+  // The same, for the steps that it is confined to.
+  Task<> TryBatch();
+  // Whether it matters which slot a command is for.
+  [[nodiscard]] bool routed() const { return cluster_client || tenant->partitioned(); }
   // These two need !has_batch().
   Task<> Handle(Args args);
   // `name` is the request's first word.
@@ -103,8 +130,17 @@ struct Session {
   // Runs the batch and appends its replies to `out`. The error is a reply for the client.
   // A repeat is of a command that has been counted as an operation already.
   Task<Result<Footer>> Submit(Header header, bool repeat = false);
+  // Submit's parts, in their order. Explain counts a failure, and makes a reply of it.
+  [[nodiscard]] bool MustWaitToSend(Load load) const;
+  Task<> AwaitSending(Load load);
+  [[nodiscard]] Batch Seal(PendingBatch& steps, const Header& header, bool repeat) const;
+  void ExpectReplies(std::size_t last_bytes);
+  void NoteSent(Load load, Uptime began, bool answered);
+  [[nodiscard]] Error Explain(const Error& error, bool writes) const;
   // Takes a place in the tenant's intake, or changes its size. Submit gives it up.
   Task<> AwaitIntake(std::size_t bytes);
+  // Adds `called` to its tenant's statistics.
+  void ReportCalls();
   // Ends a MULTI block without running it, and forgets the watched keys.
   void Discard();
   void LogOut();
@@ -130,23 +166,36 @@ struct Session {
   // The reply for a claim that was refused.
   [[nodiscard]] std::string OutOfMemory(const Error& refusal) const;
   [[nodiscard]] std::size_t unread_bytes() const {
-    return pipe.written_bytes() + out.view().size() + subscriptions.messages.size();
+    return pipe.written_bytes() + out.view().size() + subscriptions.messages.size() +
+           lanes.early_bytes();
   }
 
   Commons& commons;
   Seat seat;
   Pipe& pipe;
   std::shared_ptr<Tenant> tenant;  // Null until it logs in.
+  bool cluster_client = false;     // By its login. It gets MOVED.
   Profile profile;
   PendingBatch batch;
+  Lanes lanes{*this};
+  PartitionIndex partition = 0;          // Where Submit last sent it.
+  std::optional<SlotSet> scanned_slots;  // Those with which a cluster client's SCAN began.
+  SlotSet slots_at_login;                // Its ListedSlots then.
   std::optional<tenancy::Window::Place> intake;
   Watches watches;
   FailedBlock failed_block;
   SentScripts sent_scripts;
   std::size_t waiting_bytes = 0;  // What a blocked command keeps while it waits.
   std::optional<Block> block;
+  // The steps after a MULTI that has yet to be answered. If its EXEC is in the same input, the
+  // block joins the pipeline's batch.
+  PendingBatch short_block;
+  bool in_short_block = false;
   std::optional<std::string> queued_reply;
   Subscriptions subscriptions;
+  // Since ReportCalls: the commands that it has accepted, and how long their batches took.
+  CommandCounts called;
+  Duration batches_took{};
 
   SharedBuffer out;
   std::size_t expected_reply_bytes = 0;  // For the next batch, going by the last few.
@@ -157,5 +206,7 @@ struct Session {
 
 // The reply for something that surely was not done.
 [[nodiscard]] std::string NotDone(const Error& error);
+// The reply for a command that some hosts may not know yet.
+[[nodiscard]] std::string NotUntilUpgrade(std::string_view command);
 
 }  // namespace neap::redis

@@ -8,9 +8,7 @@ namespace neap::redis {
 namespace {
 
 // The best-known commands of the parts of Redis that Neap leaves out.
-constexpr std::string_view kNotOffered =
-    " pfadd pfcount pfmerge geoadd geodist geohash geopos geosearch geosearchstore georadius "
-    "function fcall fcall_ro module cluster ssubscribe spublish ";
+constexpr std::string_view kNotOffered = " function fcall fcall_ro module ";
 
 bool IsNotOffered(std::string_view name) {
   const std::string word = absl::AsciiStrToLower(std::string(Excerpt(name)));
@@ -21,9 +19,10 @@ bool IsNotOffered(std::string_view name) {
 }  // namespace
 
 const CommandTable<SessionCommand>& SessionCommands() {
-  static const CommandTable<SessionCommand> table{HandshakeCommands(),   InfoCommands(),
-                                                  TransactionCommands(), ScanCommands(),
-                                                  SentinelCommands(),    SubscriptionCommands()};
+  static const CommandTable<SessionCommand> table{
+      HandshakeCommands(), InfoCommands(),         CommandListCommands(),
+      SlowLogCommands(),   TransactionCommands(),  ScanCommands(),
+      SentinelCommands(),  SubscriptionCommands(), ClusterCommands()};
   return table;
 }
 
@@ -35,10 +34,8 @@ const Signature* FindSignature(std::string_view name) {
 
 std::string UnknownCommand(Args args) {
   if (IsNotOffered(args[0])) {
-    return fmt::format(
-        "ERR unknown command '{}': Neap has no HyperLogLog, geo commands, functions, modules or "
-        "cluster mode",
-        Excerpt(args[0]));
+    return fmt::format("ERR unknown command '{}': Neap has no functions or modules",
+                       Excerpt(args[0]));
   }
   constexpr std::size_t kQuotedBytes = 128;
   std::string quoted;

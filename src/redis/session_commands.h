@@ -28,9 +28,12 @@ const CommandTable<SessionCommand>& SessionCommands();
 
 std::span<const SessionCommand> HandshakeCommands();
 std::span<const SessionCommand> InfoCommands();
+std::span<const SessionCommand> CommandListCommands();
+std::span<const SessionCommand> SlowLogCommands();
 std::span<const SessionCommand> TransactionCommands();
 std::span<const SessionCommand> ScanCommands();
 std::span<const SessionCommand> SentinelCommands();
+std::span<const SessionCommand> ClusterCommands();
 std::span<const SessionCommand> SubscriptionCommands();
 
 // The Redis whose replies these follow.
@@ -49,11 +52,16 @@ void UnknownSubcommand(Session& session, Args args, std::string_view offered);
 Task<std::optional<Footer>> RunAlone(Session& session, Header header, bool repeat = false);
 // Adds a step whose arguments are `first` and then `rest`.
 void AddRead(Session& session, std::vector<std::string_view> first, Args rest = {});
+// Adds the step for a SCAN. The error is a reply for the client.
+Result<> AddScan(Session& session, Args args);
 
-// The keys of a family, counted in batches of their own: each is `step` and a ticket. Replies with
-// the error if it fails.
-Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family,
-                                             std::vector<std::string_view> step = {kCountStep});
+Task<> ListClients(Session& session);
+Task<> KillClients(Session& session, Args args);
+// Call it before the batch's steps are dropped.
+void NoteSlowBatch(const Session& session, Duration took);
+
+// The keys of a family, counted in batches of their own. Replies with the error if it fails.
+Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex family);
 
 // Gives a client that stays connected the messages that it was counted for. False if it can't, and
 // the connection is closing. UnsubscribeFromAll must follow.

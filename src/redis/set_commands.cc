@@ -1,5 +1,7 @@
 // SET and its relatives: the commands that replace a whole value, and GETEX, which shares options.
+#include "collections/field_expiry.h"
 #include "redis/data_commands.h"
+#include "redis/expiry_options.h"
 #include "redis/large_values.h"
 
 namespace neap::redis {
@@ -8,20 +10,13 @@ namespace {
 struct Options {
   bool only_new = false;
   bool only_existing = false;
+  std::optional<std::string_view> only_if;  // The value that it must have.
   bool reply_old = false;
   bool keep_expiry = false;
   bool persist = false;
   std::optional<TimeUnit> unit;
   std::string_view time;
 };
-
-std::optional<TimeUnit> UnitNamed(std::string_view word) {
-  if (IsWord(word, "ex")) return kSeconds;
-  if (IsWord(word, "px")) return kMilliseconds;
-  if (IsWord(word, "exat")) return kUnixSeconds;
-  if (IsWord(word, "pxat")) return kUnixMilliseconds;
-  return std::nullopt;
-}
 
 // The options of both SET and GETEX. Absent if one is unknown or two conflict; they may repeat.
 std::optional<Options> ParseOptions(Args words) {
@@ -35,6 +30,8 @@ std::optional<Options> ParseOptions(Args words) {
       options.only_new = true;
     } else if (IsWord(words[i], "xx")) {
       options.only_existing = true;
+    } else if (IsWord(words[i], "ifeq") && !options.only_if && i + 1 < words.size()) {
+      options.only_if = words[++i];
     } else if (IsWord(words[i], "get")) {
       options.reply_old = true;
     } else if (IsWord(words[i], "keepttl")) {
@@ -46,6 +43,7 @@ std::optional<Options> ParseOptions(Args words) {
     }
   }
   if (options.only_new && options.only_existing) return std::nullopt;
+  if (options.only_if && (options.only_new || options.only_existing)) return std::nullopt;
   if (options.unit && (options.keep_expiry || options.persist)) return std::nullopt;
   return options;
 }
@@ -73,12 +71,14 @@ Task<Result<>> Store(Call& call, std::string_view value, std::optional<Options> 
   if (!expiry) co_return call.Refuse(expiry.error().message);
 
   bool allowed = true;
-  if (options->only_new || options->only_existing || options->reply_old || options->keep_expiry) {
+  const bool reads_string = options->reply_old || options->only_if;
+  if (options->only_new || options->only_existing || reads_string || options->keep_expiry) {
     NEAP_CO_LET(const auto old, co_await call.Get(call.key()));
-    if (options->reply_old && old && old->typed) co_return collections::WrongType();
+    if (reads_string && old && old->typed) co_return collections::WrongType();
     if (options->reply_old && !call.ReplyValue(old)) co_return {};
-    if (options->keep_expiry) expiry = KeptExpiry(old);
+    if (options->keep_expiry && old) expiry = collections::WithKeysExpiry(*old).own_expiry();
     allowed = old ? !options->only_new : !options->only_existing;
+    if (options->only_if) allowed = old && old->bytes.view() == options->only_if;
   }
   if (allowed && IsLarge(value)) {
     co_await PutGradually(call, call.key(), {value}, *expiry);
@@ -103,7 +103,7 @@ Task<Result<>> GetSet(Call& call) { return Store(call, call.args[2], Options{.re
 Task<Result<>> GetEx(Call& call) {
   const auto options = ParseOptions(call.args.subspan(2));
   if (!options || options->only_new || options->only_existing || options->reply_old ||
-      options->keep_expiry) {
+      options->keep_expiry || options->only_if) {
     co_return call.Refuse(kSyntaxError);
   }
   NEAP_CO_LET(const auto value, AsString(co_await call.Get(call.key())));
@@ -113,7 +113,7 @@ Task<Result<>> GetEx(Call& call) {
   if (!call.ReplyValue(value) || !value) co_return {};
   if (options->unit ||
       (options->persist && (value->expiry || call.transaction.HasTtl(call.family)))) {
-    co_await PutGradually(call, call.key(), {value->bytes.view()}, *expiry);
+    co_await SetExpiryGradually(call, call.key(), *value, *expiry);
   }
   co_return {};
 }

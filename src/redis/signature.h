@@ -51,7 +51,7 @@ class CommandTable {
   }
 
   [[nodiscard]] const Command* Find(std::string_view name) const {
-    std::array<char, 16> lower{};
+    std::array<char, 24> lower{};
     if (name.size() > lower.size()) return nullptr;
     std::ranges::transform(name, lower.begin(),
                            [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });

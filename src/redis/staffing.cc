@@ -17,14 +17,26 @@ constexpr std::size_t kLeastConnections = 4;
 constexpr int kPeriodsToOpen = 2;
 constexpr int kPeriodsToClose = 20;
 
+// Of a desk's time.
+constexpr double kMostQueued = 0.12;
+constexpr std::size_t kFewestWhenCrowded = 2;
+constexpr int kPeriodsToGiveWay = 3;
+constexpr int kPeriodsHeld = 80;
+
 }  // namespace
 
 bool Workload::light() const { return commands_per_s < kLeastCommandsPerSecond / 2; }
 
 void Staffing::Review(const Workload& workload) {
+  held_periods_ = std::max(held_periods_ - 1, 0);
+  crowded_periods_ = Crowded(workload) ? crowded_periods_ + 1 : 0;
   short_periods_ = Short(workload) ? short_periods_ + 1 : 0;
   spare_periods_ = Spare(workload) ? spare_periods_ + 1 : 0;
-  if (short_periods_ == kPeriodsToOpen) {
+  if (crowded_periods_ == kPeriodsToGiveWay) {
+    --desks_;
+    crowded_periods_ = 0;
+    held_periods_ = kPeriodsHeld;
+  } else if (short_periods_ == kPeriodsToOpen) {
     desks_ = std::min({desks_ + std::max<std::size_t>(desks_ / 2, 1), most_desks_,
                        std::max(workload.connections, desks_)});
     short_periods_ = 0;
@@ -33,7 +45,13 @@ void Staffing::Review(const Workload& workload) {
   }
 }
 
+bool Staffing::Crowded(const Workload& workload) const {
+  return desks_ > kFewestWhenCrowded &&
+         workload.desks_queued > kMostQueued * static_cast<double>(desks_);
+}
+
 bool Staffing::Short(const Workload& workload) const {
+  if ((held_periods_ > 0 && desks_ >= kFewestWhenCrowded) || Crowded(workload)) return false;
   if (workload.commands_per_s < kLeastCommandsPerSecond) return false;
   if (desks_ > 0) return workload.desks_cores > kBusy * static_cast<double>(desks_);
   return workload.loop_cores > kBusy && workload.connections >= kLeastConnections;

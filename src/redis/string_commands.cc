@@ -30,6 +30,13 @@ Task<Result<>> GetDel(Call& call) {
   co_return {};
 }
 
+Task<Result<>> DeleteIfEqual(Call& call) {
+  NEAP_CO_LET(const Found value, AsString(co_await call.Get(call.key())));
+  if (!value || TextOf(value) != call.args[2]) co_return call.Answer(0);
+  call.Delete(call.key(), *value);
+  co_return call.Answer(1);
+}
+
 Task<Result<>> MGet(Call& call) {
   call.reply.Array(call.args.size() - 1);
   for (const std::string_view key : call.args.subspan(1)) {
@@ -68,19 +75,12 @@ Task<Result<>> GetRange(Call& call) {
   co_return {};
 }
 
-// Writes `part` over the value from `offset`, padding with zeros to get there.
-Task<Result<>> Overlay(Call& call, const Found& old, std::size_t offset, std::string_view part) {
-  static std::array<char, engine::kMaxValueBytes> zeros;  // Never written, so it takes no memory.
+Task<Result<>> WritePart(Call& call, const Found& old, std::size_t offset, std::string_view part) {
   if (const std::size_t end = offset + part.size(); end > engine::kMaxValueBytes) {
     co_return call.TooLong(kTooLong, end);
   }
-  const std::string_view text = TextOf(old);
-  const std::string_view before = text.substr(0, offset);
-  const std::string_view after = text.substr(std::min(offset + part.size(), text.size()));
-  co_await PutGradually(call, call.key(),
-                        {before, {zeros.data(), offset - before.size()}, part, after},
-                        KeptExpiry(old));
-  co_return call.Answer(offset + part.size() + after.size());
+  co_await Overlay(call, call.key(), old, offset, part);
+  co_return call.Answer(std::max(offset + part.size(), TextOf(old).size()));
 }
 
 Task<Result<>> SetRange(Call& call) {
@@ -89,12 +89,12 @@ Task<Result<>> SetRange(Call& call) {
   if (*offset < 0) co_return call.Refuse("ERR offset is out of range");
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
   if (call.args[3].empty()) co_return call.Answer(TextOf(old).size());
-  co_return co_await Overlay(call, old, *offset, call.args[3]);
+  co_return co_await WritePart(call, old, *offset, call.args[3]);
 }
 
 Task<Result<>> Append(Call& call) {
   NEAP_CO_LET(const Found old, AsString(co_await call.Get(call.key())));
-  co_return co_await Overlay(call, old, TextOf(old).size(), call.args[2]);
+  co_return co_await WritePart(call, old, TextOf(old).size(), call.args[2]);
 }
 
 template <int Sign>
@@ -132,6 +132,7 @@ std::span<const DataCommand> StringCommands() {
   static constexpr auto kCommands = std::to_array<DataCommand>({
       {{"get", 2, Access::kRead, Keys::kFirst}, Get},
       {{"getdel", 2, Access::kShrink, Keys::kFirst}, GetDel},
+      {{"delifeq", 3, Access::kShrink, Keys::kFirst}, DeleteIfEqual},
       {{"mget", -2, Access::kRead, Keys::kAll}, MGet},
       {{"strlen", 2, Access::kRead, Keys::kFirst}, StrLen},
       {{"getrange", 4, Access::kRead, Keys::kFirst}, GetRange},

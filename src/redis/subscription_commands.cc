@@ -35,9 +35,9 @@ void Announce(const Presence& presence, const std::string& name, const Address& 
   };
   const std::string primary = Endpoint(where.primary).Words();
   publish(kSwitchChannel, fmt::format("{} {} {}", name, Endpoint(old_primary).Words(), primary));
-  for (const Address& backup : where.backups) {
-    publish(kReplicaChannel,
-            fmt::format("slave {} {} @ {} {}", backup, Endpoint(backup).Words(), name, primary));
+  for (const Address& follower : where.followers) {
+    publish(kReplicaChannel, fmt::format("slave {} {} @ {} {}", follower,
+                                         Endpoint(follower).Words(), name, primary));
   }
 }
 
@@ -94,7 +94,7 @@ void Deliver(Session& session, const Topic& topic, std::string_view channel,
   } else {
     Writer writer(session.subscriptions.messages, session.profile.protocol);
     writer.Push(topic.is_pattern ? 4 : 3);
-    writer.Bulk(topic.is_pattern ? "pmessage" : "message");
+    writer.Bulk(topic.is_pattern ? "pmessage" : topic.sharded ? "smessage" : "message");
     if (topic.is_pattern) writer.Bulk(topic.name);
     writer.Bulk(channel);
     writer.Bulk(text);
@@ -135,7 +135,9 @@ void Confirm(Session& session, std::string_view command, std::optional<std::stri
 }
 
 // A sentinel must answer while there is no primary, so the database is not told of these.
-bool IsSentinels(const Topic& topic) { return std::ranges::count(kSentinelNames, topic.name) > 0; }
+bool IsSentinels(const Topic& topic) {
+  return !topic.sharded && std::ranges::count(kSentinelNames, topic.name) > 0;
+}
 
 pubsub::Listener& ListenerOf(Session& session) {
   return session.commons.listeners.Of(session.tenant, session.seat.presence().share->account);
@@ -178,6 +180,10 @@ void Add(Session& session, const Topic& topic) {
   Subscriptions& subscriptions = session.subscriptions;
   if (!subscriptions.topics.insert(topic).second) return;
   subscriptions.size_bytes += BytesOf(topic.name);
+  if (topic.sharded) {
+    ++subscriptions.sharded;
+    return;
+  }
   // Worked out now, so that an announcement costs little however many listen.
   const auto glob = topic.is_pattern ? std::optional(Glob::Compile(topic.name)) : std::nullopt;
   for (const std::string_view channel : {kSwitchChannel, kReplicaChannel}) {
@@ -190,6 +196,7 @@ void Remove(Session& session, const Topic& topic) {
   Subscriptions& subscriptions = session.subscriptions;
   if (!subscriptions.topics.contains(topic)) return;
   subscriptions.size_bytes -= BytesOf(topic.name);
+  if (topic.sharded) --subscriptions.sharded;
   subscriptions.announced.erase(topic);
   subscriptions.topics.erase(topic);
 }
@@ -260,18 +267,20 @@ Task<Result<>> RegisterPatiently(Session& session, std::vector<Topic> topics) {
 }
 
 // It confirms only once a PUBLISH through any host would reach the client.
-template <bool Patterns>
+template <bool Patterns, bool Sharded = false>
 Task<> Subscribe(Session& session, Args args) {
+  if (Sharded && session.commons.runtime.format() < Format::kV6)
+    co_return session.reply().Error(pubsub::kNoShardsYet);
   const Args names = args.subspan(1);
   if (const Result<> room = CheckRoom(session, names, Patterns); !room)
     co_return session.reply().Error(room.error().message);
   std::vector<Topic> added;
   std::vector<std::size_t> counts;
   for (const std::string_view name : names) {
-    Topic topic{Patterns, std::string(name)};
+    Topic topic{Patterns, std::string(name), Sharded};
     const bool fresh = !session.subscriptions.topics.contains(topic);
     Add(session, topic);
-    counts.push_back(session.subscriptions.size());
+    counts.push_back(session.subscriptions.Count(Sharded));
     if (fresh) added.push_back(std::move(topic));
   }
   const Result<> registered = co_await RegisterPatiently(session, added);
@@ -284,7 +293,7 @@ Task<> Subscribe(Session& session, Args args) {
   Settle(session);
 }
 
-template <bool Patterns>
+template <bool Patterns, bool Sharded = false>
 Task<> Unsubscribe(Session& session, Args args) {
   const Args names = args.subspan(1);
   if (names.size() > kMaxSubscriptions ||
@@ -292,20 +301,23 @@ Task<> Unsubscribe(Session& session, Args args) {
     co_return session.reply().Error(CheckRoom(session, names, Patterns).error().message);
   }
   std::vector<Topic> topics;
-  for (const std::string_view name : names) topics.push_back({Patterns, std::string(name)});
+  for (const std::string_view name : names)
+    topics.push_back({Patterns, std::string(name), Sharded});
   if (names.empty()) {
     std::ranges::copy_if(session.subscriptions.topics, std::back_inserter(topics),
-                         [](const Topic& topic) { return topic.is_pattern == Patterns; });
+                         [](const Topic& topic) {
+                           return topic.is_pattern == Patterns && topic.sharded == Sharded;
+                         });
   }
   std::set<Topic> held;
   for (const Topic& topic : topics) {
     if (session.subscriptions.topics.contains(topic)) held.insert(topic);
   }
   if (!co_await HearTheLast(session, {held.begin(), held.end()})) co_return;
-  if (topics.empty()) Confirm(session, args[0], std::nullopt, session.subscriptions.size());
+  if (topics.empty()) Confirm(session, args[0], std::nullopt, session.subscriptions.Count(Sharded));
   for (const Topic& topic : topics) {
     Remove(session, topic);
-    Confirm(session, args[0], topic.name, session.subscriptions.size());
+    Confirm(session, args[0], topic.name, session.subscriptions.Count(Sharded));
   }
   Settle(session);
 }
@@ -330,6 +342,8 @@ std::span<const SessionCommand> SubscriptionCommands() {
   static constexpr auto kCommands = std::to_array<SessionCommand>({
       {{"subscribe", -2}, Subscribe<false>, kPubSub},
       {{"psubscribe", -2}, Subscribe<true>, kPubSub},
+      {{"ssubscribe", -2}, Subscribe<false, true>, kPubSub},
+      {{"sunsubscribe", -1}, Unsubscribe<false, true>, kPubSub},
       {{"unsubscribe", -1}, Unsubscribe<false>, kPubSub},
       {{"punsubscribe", -1}, Unsubscribe<true>, kPubSub},
   });

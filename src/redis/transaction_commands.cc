@@ -26,7 +26,7 @@ Task<> Exec(Session& session, Args /*args*/) {
   } else if (session.watches.failed) {
     session.reply().NullArray();
   } else {
-    Header header{.block_steps = session.batch.size()};
+    Header header{.block_steps = session.batch.size(), .watched_in = session.watches.partition};
     header.watched.assign(session.watches.keys.begin(), session.watches.keys.end());
     const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
     if (!footer) session.reply().Error(footer.error().message);
@@ -82,10 +82,11 @@ Task<> Watch(Session& session, Args args) {
     AddRead(session, {kMarkStep}, *keys);
     footer = co_await RunAlone(session, {});
   }
-  if (!footer) {
+  if (!footer || footer->aborted) {
     watches.failed = true;
     co_return;
   }
+  if (watches.keys.empty()) watches.partition = session.partition;
   for (WatchedKey& watched : footer->watched) {
     const std::size_t bytes = sizeof(watched) + watched.key.size();
     if (watches.keys.insert(std::move(watched)).second) watches.size_bytes += bytes;

@@ -17,10 +17,11 @@ void Writer::Error(std::string_view message) {
   out_.append("\r\n");
 }
 
-void Writer::Double(double number) {
-  const DoubleText text(number);
-  if (!resp3_) return Bulk(text.view());
-  out_.append(",").append(text.view()).append("\r\n");
+void Writer::Double(double number) { Decimal(DoubleText(number).view()); }
+
+void Writer::Decimal(std::string_view digits) {
+  if (!resp3_) return Bulk(digits);
+  out_.append(",").append(digits).append("\r\n");
 }
 
 void Writer::Text(std::string_view text, std::string_view format) {

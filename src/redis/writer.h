@@ -52,6 +52,8 @@ class Writer {
   }
   Task<> BulkGradually(std::string_view bytes, Breather breathe);
   void Double(double number);
+  // A double, with the digits given.
+  void Decimal(std::string_view digits);
   // Lines meant for a person. RESP3 names their format in three letters.
   void Text(std::string_view text, std::string_view format = "txt");
   // For a text that is then given to Raw in pieces, and followed by "\r\n".

@@ -5,7 +5,7 @@
 namespace neap::replication {
 namespace {
 
-// No distance explains this much. Smaller delays are for hosts to judge: see host/gait.h.
+// No distance explains this much. Smaller delays are for hosts to judge: see host/health/gait.h.
 constexpr Duration kLate = kSilence;
 // Longer than a hiccup, and soon enough for the write that waits to succeed.
 constexpr Duration kLong = 3s;

@@ -77,7 +77,7 @@ Vote Replica::OwnVote() const {
   return {.record = record(),
           .standing = store_.standing(),
           .last = store_.history().last(),
-          .led = primary_ ? primary_->Accompanied() : backup_ || Named(),
+          .led = primary_ ? primary_->Accompanied() : following_ || Named(),
           .willing = able && CanCommitItsLog(),
           .furnished = store_.furnished(),
           .willing_with_less = able,
@@ -373,7 +373,7 @@ void Replica::OnTakeOver(const rpc::Channel& channel) {
       !HasEverything(record().config, votes, context_.self)) {
     return;
   }
-  Rare<"replication: a primary asked a backup to take over">();
+  Rare<"replication: a primary asked a follower to take over">();
   takeover_.Spawn([](Task<Result<>> stand) -> Task<> { (void)co_await stand; }(Stand(votes)));
 }
 

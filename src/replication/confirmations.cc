@@ -94,8 +94,8 @@ void Confirmations::Ask(Beat mark, Instant right_until, std::function<void(bool)
   if (!impatience_.pending()) impatience_.Set(kConfirmPatience, [this] { TellOverdue(); });
 }
 
-// A backup says on its link when it stops following, ahead of its next answer. So if it is attached
-// now, it was in this epoch when it answered, or has said that it is since then.
+// A follower says on its link when it stops following, ahead of its next answer. So if it is
+// attached now, it was in this epoch when it answered, or has said that it is since then.
 void Confirmations::Review() {
   unlink();
   if (!awaited() || !followers_.Present()) return;

@@ -1,9 +1,9 @@
 // replication/confirmations.h: shows that a primary still led after a request came.
 //
-// A reply waits until every in-sync backup has answered a heartbeat that was sent after its request
-// came. A backup that answers while it is attached has joined no later epoch, and no later primary
-// can have committed without one of them. One heartbeat on each link serves all the requests that
-// wait, of all databases.
+// A reply waits until every in-sync follower has answered a heartbeat that was sent after its
+// request came. A follower that answers while it is attached has joined no later epoch, and no
+// later primary can have committed without one of them. One heartbeat on each link serves all the
+// requests that wait, of all databases.
 //
 // A reply that rests on the time also needs two clocks to bear that out: see clock/premise.h.
 #pragma once

@@ -123,7 +123,7 @@ void Follower::Send(std::vector<FileId> lost) {
   if (to == nullptr) return;
   const History& history = store_.history();
   if (sent_ < history.base()) {
-    Rare<"replication: a backup fell behind a flush">();
+    Rare<"replication: a follower fell behind a flush">();
     return Update(false, {});
   }
   do {
@@ -184,7 +184,7 @@ Task<Result<Stocked>> Follower::Supply(Stock stock) const {
 }
 
 void Follower::Expel() {
-  Rare<"replication: a backup could not store a file">();
+  Rare<"replication: a follower could not store a file">();
   Update(false, {});
   since_ = context_.runtime.Now() - kCatchUp;
   expelled_ = true;

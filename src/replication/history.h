@@ -54,10 +54,12 @@ class History {
 
   [[nodiscard]] const engine::Manifest& manifest() const { return manifest_; }
   [[nodiscard]] LogIndex base() const { return base_.index; }
+  [[nodiscard]] Instant base_time() const { return base_time_; }
   [[nodiscard]] LogIndex committed() const { return committed_; }
   [[nodiscard]] Position last() const;
   [[nodiscard]] Instant time() const;
   [[nodiscard]] std::size_t memory_bytes() const { return entries_.memory_bytes(); }
+  [[nodiscard]] const Entries& entries() const { return entries_; }
   // `index` is in (base, last].
   [[nodiscard]] const Entry& at(LogIndex index) const;
   // The entries after `index`: at least one if there is any, and more up to about `limit_bytes`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/splits.h"
 #include "engine/old_top.h"
 #include "io/patience.h"
 #include "purge/places.h"
@@ -183,6 +184,23 @@ std::vector<Address> Holdings::Peers() const {
   return peers;
 }
 
+// Only the primary is sure to have the files that a commit is waiting for.
+std::vector<Address> Holdings::NextSources() {
+  std::vector<Address> sources = Peers();
+  if (Awaited() || sources.empty()) return sources;
+  const auto in_sync = [this](const Address& address) {
+    return std::ranges::any_of(record_.config.in_sync, [&](const NodeName& host) {
+      const catalog::Node* node = context_.directory.Find(host);
+      return node != nullptr && node->peer == address;
+    });
+  };
+  const auto best = std::ranges::min_element(sources, {}, [&](const Address& source) {
+    return std::pair(!in_sync(source), asked_bytes_[source]);
+  });
+  std::rotate(sources.begin(), best, std::next(best));
+  return sources;
+}
+
 std::vector<Address> Holdings::Keepers() const {
   std::vector<Address> keepers = Peers();
   for (const catalog::Holder& holder : record_.holders) {
@@ -205,11 +223,14 @@ Task<> Holdings::Mend() {
   io::Patience patience(context_.runtime, 20ms, 1s);
   Duration within = files::Unhurried(record_.settings.interval).copy;
   while (missing_files() > 0) {
+    if (const std::optional<DbId> parent = ParentOf(record_)) co_await LinkFromParent(*parent);
+    if (missing_files() == 0) break;
     std::vector<FileId> ids(damaged_.begin(), damaged_.end());
     ids.insert(ids.end(), absent_.begin(), absent_.end());
     files::Terms terms{.purpose = new_here_ ? files::Purpose::kCopy : files::Purpose::kJob,
                        .within = within,
-                       .db = record_.id};
+                       .db = record_.id,
+                       .priority = FetchPriority()};
     if (Awaited()) terms.within = {};
     if (Awaited() && !new_here_) terms.purpose = files::Purpose::kFlush;
     for (const FileId id : ids) terms.write_bytes += needed_.at(id).info.size_bytes;
@@ -223,6 +244,20 @@ Task<> Holdings::Mend() {
     }
   }
   lack_of_room_.clear();
+  asked_bytes_.clear();
+}
+
+// A child shares its files with its parent until either has rewritten them.
+Task<> Holdings::LinkFromParent(DbId parent) {
+  std::vector<FileInfo> wanted;
+  wanted.reserve(absent_.size());
+  for (const FileId id : absent_) wanted.push_back(needed_.at(id).info);
+  std::vector<files::FileRef> linked =
+      co_await context_.files.Link(parent, std::move(wanted), record_.id, Instant{});
+  for (const files::FileRef& file : linked) {
+    if (absent(file->id())) Adopt(needed_.at(file->id()), file);
+  }
+  if (!linked.empty()) fetched_();
 }
 
 // Whether tenants are waiting for its files: for a primary to read, a commit or a second copy.
@@ -234,8 +269,16 @@ bool Holdings::Awaited() const {
   return config.primary == context_.self || (in_sync && !complete()) || blocked;
 }
 
+// A replica that is being moved stays in sync until its successor is.
+files::Priority Holdings::FetchPriority() const {
+  const std::size_t copies = record_.config.in_sync.size();
+  const bool copy_short = !damaged_.empty() || (copies > 0 && copies < record_.wanted.size());
+  return copy_short ? files::Priority::kRepair : files::Priority::kCopy;
+}
+
 Task<Result<>> Holdings::HurryOnceAwaited(files::ErrandRef errand) {
   for (;; co_await io::Sleep(context_.runtime, kTick)) {
+    errand->set_priority(FetchPriority());
     if (Awaited()) errand->Hurry();
   }
 }
@@ -267,8 +310,10 @@ Task<Result<>> Holdings::AwaitRelease(FileId id) {
 }
 
 Task<Result<>> Holdings::Fetch(FileInfo info, files::ErrandRef errand) {
+  const std::vector<Address> sources = NextSources();
+  if (!sources.empty()) asked_bytes_[sources.front()] += info.size_bytes;
   Result<files::FileRef> fetched =
-      co_await context_.files.Fetch(record_.id, info, Peers(), ManifestFloor(), errand);
+      co_await context_.files.Fetch(record_.id, info, sources, ManifestFloor(), errand);
   if (!fetched && fetched.error().kind == ErrorKind::kUnavailable && absent(info.id)) {
     NEAP_CO_TRY(co_await FetchRemains(info, errand));
   }
@@ -372,7 +417,7 @@ Task<Result<>> Holdings::Stock(replication::Stock stock) {
     NEAP_CO_LET(files::FileRef file, std::move(fetched));
     if (!needed_.contains(file->id())) spares.files.push_back(std::move(file));
   }
-  // Another backup may take all of the time that was allowed. If the edit never comes, what they
+  // Another follower may take all of the time that was allowed. If the edit never comes, what they
   // hold may already be due to go.
   const Duration interval = record_.settings.interval;
   spares.at_least_until =

@@ -89,11 +89,15 @@ class Holdings {
 
   // The other members, the primary first.
   [[nodiscard]] std::vector<Address> Peers() const;
+  // The same, beginning with the in-sync one that has been asked for least.
+  [[nodiscard]] std::vector<Address> NextSources();
   void Adopt(Needed& needed, files::FileRef file);
   [[nodiscard]] bool Committed(FileId id) const;
   void StartMending();
   Task<> Mend();
+  Task<> LinkFromParent(DbId parent);
   [[nodiscard]] bool Awaited() const;
+  [[nodiscard]] files::Priority FetchPriority() const;
   Task<Result<>> HurryOnceAwaited(files::ErrandRef errand);
   Task<Result<>> FetchAll(std::vector<FileId> ids, files::ErrandRef errand);
   Task<Result<>> AwaitRelease(FileId id);
@@ -109,6 +113,7 @@ class Holdings {
   std::map<FileId, Needed> needed_;
   std::set<FileId> absent_;
   std::set<FileId> damaged_;
+  std::map<Address, std::uint64_t> asked_bytes_;  // Since it last had all of its files.
   Signal released_;
   bool new_here_ = true;  // The reserve was not sized for it.
   std::string lack_of_room_;

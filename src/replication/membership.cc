@@ -8,14 +8,16 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "catalog/splits.h"
 #include "io/patience.h"
+#include "replication/fitness.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
 namespace {
 
 // An idle database's eviction queues for no longer. If its host has lost the catalog, the queue
-// stands still, and only trying shows that a backup should take over.
+// stands still, and only trying shows that a follower should take over.
 constexpr Duration kIdleEviction = 2s;
 
 // With this much on its way, a slow link may be only full.
@@ -88,7 +90,7 @@ Task<> Membership::Step() {
 
   const catalog::Database& record = store_.record();
   // An entry can be taken back only in a later epoch, by a replica that knows it to be uncommitted.
-  // A primary knows that of its own entries, and a backup that stayed up of those it never held.
+  // A primary knows that of its own entries, and a follower that stayed up of those it never held.
   // Failing those, the votes for a new epoch may show it.
   if (const std::optional<LogIndex> lost = LostEdit()) {
     const Uptime now = context_.runtime.Now();
@@ -200,8 +202,9 @@ std::vector<NodeName> Membership::NextInSync() const {
       undecided = true;
     }
   }
-  // A new database waits for all of its replicas, to be set up in one change.
-  if (record.config.in_sync.empty() && undecided) return {};
+  // A new database waits for all of its replicas, to be set up in one change. But tenants are
+  // waiting for a split's child.
+  if (record.config.in_sync.empty() && undecided && !IsSplittingOff(record)) return {};
   // A primary that hears nobody is the one cut off, and evicting would only cost a witness.
   if (heard < catalog::kLeastReplicas) return record.config.in_sync;
 
@@ -216,9 +219,8 @@ std::vector<NodeName> Membership::NextInSync() const {
 }
 
 std::optional<NodeName> Membership::Heir() const {
-  const Condition& own = context_.condition;
-  const bool must_go =
-      own.leaving || own.failing || own.slow || store_.stripped() || !Wanted(context_.self);
+  const MayLead own = Judge(context_.condition).lead;
+  const bool must_go = own == MayLead::kNo || store_.stripped() || !Wanted(context_.self);
   const bool cramped = leader_.Cramped();
   // One that has refused is asked again only after the others.
   const auto refused = [this](const NodeName& host) {
@@ -229,15 +231,15 @@ std::optional<NodeName> Membership::Heir() const {
   for (const NodeName& host : store_.record().wanted) {
     const Follower* const follower = followers_.Find(host);
     if (follower != nullptr && InSync(host) && follower->sound()) {
-      const Condition& theirs = follower->condition();
-      const bool better = cramped
-                              ? !theirs.disk_low
-                              : !theirs.last_resort() && (own.last_resort() || Settled(*follower));
-      if (!theirs.leaving && (must_go || better) && (!heir || refused(host) < refused(*heir))) {
+      const MayLead theirs = Judge(follower->condition()).lead;
+      const bool better = cramped ? !follower->condition().disk_low
+                                  : theirs == MayLead::kYes && (own < theirs || Settled(*follower));
+      if (theirs != MayLead::kNo && (must_go || better) &&
+          (!heir || refused(host) < refused(*heir))) {
         heir = host;
       }
     }
-    if (!must_go && !own.last_resort() && !cramped) break;
+    if (!must_go && own == MayLead::kYes && !cramped) break;
   }
   return heir;
 }
@@ -295,7 +297,7 @@ Task<> Membership::ChangeInSync(std::vector<NodeName> in_sync) {
       ++context_.counters.admissions;
     } else if (was_in_sync && !InSync(follower.name()) &&
                (failed.contains(follower.name()) || !follower.sound())) {
-      Rare<"replication: a backup was evicted">();
+      Rare<"replication: a follower was evicted">();
       ++context_.counters.evictions;
       PutOnProbation(follower.name());
     }
@@ -339,7 +341,7 @@ Task<> Membership::HandOver() {
 }
 
 // A family that was added comes into use with a new epoch. That makes a new engine, and gives each
-// backup the record before any write to the family.
+// follower the record before any write to the family.
 Task<> Membership::Reopen() {
   const Result<std::optional<catalog::Start>> start = co_await StartOf(context_.self);
   if (!start) co_return;
@@ -418,7 +420,7 @@ Task<bool> Membership::Sounded(NodeName heir) {
         co_await io::WaitAtMost(runtime, kCatalogPause, changed_);
       co_return false;
     }
-    // It might reach no backup, lose the database within seconds, and be given it again.
+    // It might reach no follower, lose the database within seconds, and be given it again.
     Rare<"replication: an heir could not dial its primary">();
     rebuffs_[heir] = {rebuff, runtime.Now() + rebuff};
     if (Heir()) {  // There still is one, if this host has to give the database up.
@@ -472,7 +474,7 @@ bool Membership::LastCopyIsIncomplete() const {
   return LastCopy(store_.record()) && store_.holdings().missing_files() > 0;
 }
 
-// No backup could ever catch up, and for want of one file the database would serve none of its
+// No follower could ever catch up, and for want of one file the database would serve none of its
 // keys.
 void Membership::ExcuseLostFiles() {
   std::vector<FileId> lost;
@@ -484,7 +486,7 @@ void Membership::ExcuseLostFiles() {
   }
 }
 
-// If only this host is cut off from the catalog, a backup can unblock the database.
+// If only this host is cut off from the catalog, a follower can unblock the database.
 void Membership::OnCatalogSilent() {
   if (!followers_.Present() || LostEdit()) AskForTakeOver();
 }

@@ -1,5 +1,6 @@
-// replication/membership.h: a primary's changes to its database's configuration. It evicts backups
-// that fail, admits those that have caught up, and hands over to the primary that is wanted.
+// replication/membership.h: a primary's changes to its database's configuration. It evicts
+// followers that fail, admits those that have caught up, and hands over to the primary that is
+// wanted.
 //
 // It makes one change at a time, and always learns the outcome before the next. A follower is
 // required from before its addition is proposed until its removal is on disk.

@@ -41,7 +41,7 @@ struct Ping {
   static constexpr rpc::Type kType = 1;
   static constexpr bool kAdvisory = true;
   Uptime sent{};
-  std::optional<Uptime> heard;    // The last Pong's `answered`. See host/forwarding.h.
+  std::optional<Uptime> heard;    // The last Pong's `answered`. See host/routing/forwarding.h.
   std::optional<Duration> lease;  // If less than kLease will do.
 };
 
@@ -57,7 +57,7 @@ struct Pong {
 };
 
 struct Attached {
-  std::optional<catalog::Database> deposed_by;  // If set, the backup has not attached.
+  std::optional<catalog::Database> deposed_by;  // If set, the follower has not attached.
   Outline outline;
 
   static constexpr bool kAdvisory = true;
@@ -71,10 +71,10 @@ struct Attach {
   static constexpr rpc::Type kType = 3;
   using Reply = Attached;
   catalog::Database record;
-  LogIndex last = 0;  // A backup that has this much has everything committed so far.
+  LogIndex last = 0;  // A follower that has this much has everything committed so far.
 };
 
-// Replaces whatever the backup has after the index `after`.
+// Replaces whatever the follower has after the index `after`.
 struct Append {
   static constexpr rpc::Type kType = 4;
   DbId db{};
@@ -84,7 +84,8 @@ struct Append {
 
   static constexpr bool kAdvisory = true;
 
-  // Files that no copy has, once an operator has accepted loss. A backup can catch up without them.
+  // Files that no copy has, once an operator has accepted loss. A follower can catch up without
+  // them.
   std::vector<FileId> lost;
 
   static constexpr std::size_t kFieldsInV4 = 5;
@@ -123,7 +124,7 @@ struct Stocked {
   std::optional<Instant> purged_through;  // Of the whole replica. No longer read.
 };
 
-// Has a backup fetch files that an edit is about to add.
+// Has a follower fetch files that an edit is about to add.
 struct Stock {
   static constexpr rpc::Type kType = 8;
   static constexpr bool kAdvisory = true;
@@ -171,7 +172,7 @@ struct TakeOver {
   DbId db{};
 };
 
-// From a backup that is short of memory.
+// From a follower that is short of memory.
 struct FlushSoon {
   static constexpr rpc::Type kType = 11;
   DbId db{};

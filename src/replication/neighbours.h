@@ -1,6 +1,6 @@
 // replication/neighbours.h: links to hosts on two other machines, which a host keeps for their
-// clocks. A backup that may take over has no other use for a link, and a primary's backups may be
-// on its own machine.
+// clocks. A follower that may take over has no other use for a link, and a primary's followers may
+// be on its own machine.
 #pragma once
 
 #include <memory>

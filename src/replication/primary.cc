@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "replication/fitness.h"
 #include "replication/replay.h"
 #include "replication/timing.h"
 
@@ -15,6 +16,15 @@ namespace {
 
 constexpr Duration kChoreLimit = 1min;
 constexpr Duration kConfirmedPause = 1ms;
+
+// Whether it keeps flushed writes of an earlier primary for the archive. An heir that has just
+// restarted lacks them, and would leave a gap. A store that is down is waited for only so long.
+bool OwesArchive(Store& store, Uptime now) {
+  constexpr Duration kShippingLimit = 20s;
+  const RecentLog::Kept* const kept = store.recent().oldest();
+  return kept != nullptr && now - kept->since < kShippingLimit &&
+         kept->entries[0].epoch < store.history().last().epoch;
+}
 
 // Before a catch-up, a memtable is flushed if it is this much of a full one.
 constexpr std::size_t kLightShare = 16;
@@ -84,7 +94,8 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   RequestTime time(context_.runtime, *this, confirmations_, request);
   intent.time_check = &time;
   for (;; request.executed = false) {
-    while (paused_ || !serving() || clock_.Unsettled()) {
+    while (paused_ || !serving() || clock_.Unsettled() ||
+           (intent.writes && !store_.record().archiving.stopped_by.empty())) {
       if (!paused_ && serving()) {
         co_await io::Sleep(context_.runtime, kLeasePause);
       } else {
@@ -180,11 +191,11 @@ LogIndex Primary::Log(bool is_edit, Bytes body) {
 
 LogIndex Primary::Log(Entry entry) {
   store_.Append(std::move(entry));
-  if (!dispatch_.pending()) dispatch_.Set(Duration::zero(), [this] { Dispatch(); });
+  if (!dispatch_.pending()) dispatch_.SetLast([this] { Dispatch(); });
   return last().index;
 }
 
-// All the entries of one turn of the loop go to the disk and to the backups together.
+// All the entries of one turn of the loop go to the disk and to the followers together.
 void Primary::Dispatch() {
   store_.Persist(cutter_.Release(store_.history(), StoredBySlowest(), store_.persisted(),
                                  context_.runtime.Now()));
@@ -219,7 +230,7 @@ void Primary::Advance() {
     engine_.OnEdit(edit);
     edited = true;
   });
-  // Backups have nothing to do when a write commits, but an edit frees their files and memory.
+  // Followers have nothing to do when a write commits, but an edit frees their files and memory.
   if (edited) Dispatch();
   committed_.NotifyAll();
 }
@@ -234,7 +245,7 @@ Task<> Primary::Ship(std::vector<FileInfo> files) {
 }
 
 Task<Result<>> Primary::Commit(engine::Edit edit) {
-  // First, so that any in-sync backup that logs the edit could go on to commit it alone.
+  // First, so that any in-sync follower that logs the edit could go on to commit it alone.
   NEAP_CO_TRY(co_await followers_.Supply(engine::NewFiles(edit), files::Purpose::kFlush));
   co_await Committed(Log(true, Bytes(Encode(edit))));
   co_return {};
@@ -300,6 +311,9 @@ bool Primary::FinishJobs() {
   const bool suffering = own.leaving || own.failing || own.slow || own.last_resort() ||
                          store_.stripped() || !serving() || engine_.throttled() || Cramped();
   const Uptime now = context_.runtime.Now();
+  const bool can_wait =
+      serving() && !Cramped() && !store_.stripped() && Judge(own).lead == MayLead::kYes;
+  if (can_wait && OwesArchive(store_, now)) return false;
   if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
   if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
     return true;
@@ -365,6 +379,11 @@ bool Primary::Accompanied() const {
          context_.runtime.Now() - 2 * kSilence < abandoned_;
 }
 
+std::optional<std::uint64_t> Primary::WholeMaxBytes() const {
+  const std::optional<catalog::Partition>& partition = store_.record().partition;
+  return partition ? std::optional(partition->max_bytes) : std::nullopt;
+}
+
 std::optional<NodeName> Primary::ShortOfSpace() const {
   if (context_.condition.disk_low) return context_.self;
   for (const Follower& follower : followers_) {
@@ -401,6 +420,7 @@ std::string Primary::Obstacle() const {
     }
   }
   if (awaited.empty()) {
+    if (!store_.record().archiving.stopped_by.empty()) return "a rewind has stopped its writes";
     return serving() ? "its disks are slow to answer" : "its new primary is starting";
   }
   std::string waiting = fmt::format("its primary, {}, needs a second copy and is waiting for {}",

@@ -52,12 +52,13 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   }
   // Why it is not serving, or not promptly.
   [[nodiscard]] std::string Obstacle() const;
-  // Whether an in-sync backup follows it, or did a moment ago.
+  // Whether an in-sync follower follows it, or did a moment ago.
   [[nodiscard]] bool Accompanied() const;
   // A host that one of its copies is on and that is short of disk space.
   [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
   [[nodiscard]] bool OutOfSlack() const override;
   [[nodiscard]] std::uint64_t CeilingBytes() const override;
+  [[nodiscard]] std::optional<std::uint64_t> WholeMaxBytes() const override;
 
   void OnStored() { Advance(); }
   void OnRecord();
@@ -65,7 +66,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   void OnAck(const rpc::Channel& channel, const Ack& ack);
   void OnDetach(const rpc::Channel& channel);
   void FlushSoon() override;
-  // Tells the backups that it is over. Destroy it next. If this host leads the next epoch too, it
+  // Tells the followers that it is over. Destroy it next. If this host leads the next epoch too, it
   // drops the entries that it logged and did not commit.
   void Resign(const catalog::Database& record);
 
@@ -75,6 +76,9 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   [[nodiscard]] Instant told_time() const override { return clock_.told(); }
   void NoteToldTime(Instant time) override { clock_.NoteTold(time); }
   [[nodiscard]] bool time_contested() const override { return clock_.contested(); }
+  [[nodiscard]] bool KeepsExpired() const override {
+    return store_.record().live_import.has_value();
+  }
   [[nodiscard]] const PrimaryClock& clock() const { return clock_; }
   [[nodiscard]] Instant logged_time() const override { return store_.history().time(); }
 
@@ -124,8 +128,8 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   LogIndex first_index_;
   bool started_ = false;
   bool paused_ = false;
-  bool loop_crowded_ = false;        // Other tenants were active on this host at the last request.
-  Uptime abandoned_;                 // When the last in-sync backup stopped following, if all have.
+  bool loop_crowded_ = false;  // Other tenants were active on this host at the last request.
+  Uptime abandoned_;           // When the last in-sync follower stopped following, if all have.
   std::optional<Uptime> lightened_;  // When Lighten last began a flush.
   std::optional<Uptime> finishing_;  // Since when a handover has waited for jobs.
   Uptime asked_to_finish_;

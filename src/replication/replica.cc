@@ -64,8 +64,8 @@ void Replica::Learn(catalog::Database record) {
 void Replica::Enter(State next) {
   NEAP_CHECK(MayFollow(state_, next));
   NEAP_CHECK((next == State::kLeading) == (primary_ != nullptr));
-  NEAP_CHECK((next == State::kBacking) == backup_.has_value());
-  NEAP_CHECK(store_.member() || (next != State::kLeading && next != State::kBacking));
+  NEAP_CHECK((next == State::kFollowing) == following_.has_value());
+  NEAP_CHECK(store_.member() || (next != State::kLeading && next != State::kFollowing));
   state_ = next;
 }
 
@@ -87,7 +87,7 @@ void Replica::OnHostChanged() {
 }
 
 void Replica::StandDown() {
-  if (primary_ || backup_) Rare<"replication: a replica stood down for its folder">();
+  if (primary_ || following_) Rare<"replication: a replica stood down for its folder">();
   StopLeading(record());
   StopBacking();
   changed_.NotifyAll();
@@ -102,13 +102,13 @@ void Replica::StopLeading(const catalog::Database& record) {
 
 void Replica::FlushSoon() {
   if (primary_) primary_->FlushSoon();
-  if (backup_) backup_->session().channel().Send(replication::FlushSoon{store_.id()});
+  if (following_) following_->session().channel().Send(replication::FlushSoon{store_.id()});
 }
 
 std::string Replica::Obstacle() const {
   if (const Result<> takes_part = CheckTakesPart(); !takes_part) return takes_part.error().message;
   if (primary_) return primary_->serving() ? "" : primary_->Obstacle();
-  if (backup_) return "";
+  if (following_) return "";
   return obstacle_.empty() ? "it is choosing a primary" : obstacle_;
 }
 
@@ -162,8 +162,8 @@ Result<Attached> Replica::OnAttach(Session& session, Attach attach) {
 
   // The primary is starting afresh, and needs no Detach unless it comes by another way.
   if (!BacksOver(session.channel())) StopBacking();
-  backup_.emplace(store_, session, attach.last);
-  if (state_ != State::kBacking) Enter(State::kBacking);
+  following_.emplace(store_, session, attach.last);
+  if (state_ != State::kFollowing) Enter(State::kFollowing);
   if (!is_linked()) session.Watch(*this);
   granted_epoch_ = epoch;
   changed_.NotifyAll();
@@ -189,12 +189,12 @@ Result<> Replica::OnRestore(Restore restore) {
 }
 
 bool Replica::BacksOver(const rpc::Channel& channel) const {
-  return backup_ && &backup_->session().channel() == &channel;
+  return following_ && &following_->session().channel() == &channel;
 }
 
 void Replica::OnAppend(const rpc::Channel& channel, Append append) {
   if (!BacksOver(channel)) return;
-  if (const Result<> fits = backup_->OnAppend(std::move(append)); !fits) {
+  if (const Result<> fits = following_->OnAppend(std::move(append)); !fits) {
     (void)Refuse("an Append", fits.error().message);
     StopBacking();
   }
@@ -211,7 +211,7 @@ void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {
   if (primary_) primary_->OnDetach(channel);
   if (BacksOver(channel)) StopBacking();
   Learn(std::move(detach.record));
-  if (detach.resigned_epoch == granted_epoch_ && !backup_) {
+  if (detach.resigned_epoch == granted_epoch_ && !following_) {
     granted_until_ = surely_granted_until_ = {};
     store_.lines().OnResigned();
     if (primary_) primary_->OnLeaseOver();
@@ -219,12 +219,12 @@ void Replica::OnDetach(const rpc::Channel& channel, Detach detach) {
 }
 
 void Replica::StopBacking() {
-  if (!backup_) return;
-  surely_granted_until_ = std::max(surely_granted_until_, backup_->session().granted_until());
+  if (!following_) return;
+  surely_granted_until_ = std::max(surely_granted_until_, following_->session().granted_until());
   granted_until_ = std::max(granted_until_, surely_granted_until_);
   // It goes ahead of the next Pong, which therefore grants nothing for this database.
-  backup_->session().channel().Send(Detach{record()});
-  backup_.reset();
+  following_->session().channel().Send(Detach{record()});
+  following_.reset();
   Enter(State::kSeeking);
   unlink();
   changed_.NotifyAll();
@@ -238,7 +238,7 @@ void Replica::OnSessionEnded(bool silent) {
 
 void Replica::OnStored() {
   if (primary_) primary_->OnStored();
-  if (backup_) backup_->Acknowledge();
+  if (following_) following_->Acknowledge();
   scourer_.Review();
 }
 

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "io/patience.h"
-#include "replication/backup.h"
 #include "replication/election.h"
+#include "replication/following.h"
 #include "replication/primary.h"
 #include "replication/scourer.h"
 #include "replication/state.h"
@@ -26,7 +26,7 @@ class Replica final : Session::Watcher {
   [[nodiscard]] const catalog::Database& record() const { return store_.record(); }
   // Null unless it has that role. They last until the caller next waits.
   [[nodiscard]] Primary* primary() const { return primary_.get(); }
-  [[nodiscard]] const Backup* backup() const { return backup_ ? &*backup_ : nullptr; }
+  [[nodiscard]] const Following* following() const { return following_ ? &*following_ : nullptr; }
   // Why it neither serves nor backs a primary. Empty if it does.
   [[nodiscard]] std::string Obstacle() const;
   // For how long its database has had a primary that does not reach it.
@@ -166,7 +166,7 @@ class Replica final : Session::Watcher {
 
   Signal changed_;
   Signal led_;
-  std::optional<Backup> backup_;
+  std::optional<Following> following_;
   std::unique_ptr<Primary> primary_;
   Scope takeover_;
   Scope correcting_;

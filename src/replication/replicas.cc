@@ -6,8 +6,10 @@
 
 #include "base/rare.h"
 #include "catalog/layout.h"
+#include "catalog/splits.h"
 #include "files/headroom.h"
 #include "io/patience.h"
+#include "replication/fitness.h"
 #include "replication/relayed_swap.h"
 
 namespace neap::replication {
@@ -101,7 +103,7 @@ Task<Result<>> Replicas::OpenOneOfSeveral(Shelf& shelf) {
 }
 
 Task<Error> Replicas::Run(rpc::Handlers& handlers) {
-  HandleAsBackup(handlers);
+  HandleAsFollower(handlers);
   HandleAsPrimary(context_.links.handlers());
   if (shelves_.size() > 1) scope_.Spawn(WatchForStalls());
   running_ = true;
@@ -122,7 +124,8 @@ Replica* Replicas::Find(DbId id) const {
 Replica* Replicas::Find(const std::string& name) const {
   const auto named = by_name_.find(name);
   Replica* const replica = named == by_name_.end() ? nullptr : Find(named->second);
-  return replica != nullptr && replica->store().member() ? replica : nullptr;
+  if (replica == nullptr || replica->record().name != name) return nullptr;  // A rewind renames.
+  return replica->store().member() ? replica : nullptr;
 }
 
 std::optional<DbId> Replicas::AnyMember() const {
@@ -188,16 +191,17 @@ catalog::Load Replicas::load() const {
 
 // By the room that each of its replicas would have to grow in. But one that the first listing
 // names, and that no folder showed, may lie in a log that was set aside, and must answer for that.
-Context& Replicas::ChooseFolder() {
-  const auto merit = [this](const Shelf& shelf) {
+Context& Replicas::ChooseFolder(const catalog::Database& record) {
+  // Only there can it link its parent's files.
+  const Replica* const parent = Find(ParentOf(record).value_or(record.id));
+  const auto merit = [this, parent](const Shelf& shelf) {
     const Context& folder = shelf.context();
-    const Condition& condition = folder.condition;
-    const bool ailing =
-        folder.stalled() || condition.failing || condition.disk_low || condition.slow;
+    const bool ailing = folder.stalled() || !Judge(folder.condition).may_take_replicas;
     const double room =
         1 + static_cast<double>(files::HeadroomBytes(folder.files.errands().space()));
     const bool may_have_it = !listed_ && folder.log.set_aside().any();
-    return std::tuple(!shelf.opened(), folder.takes_replicas, may_have_it, !ailing,
+    return std::tuple(!shelf.opened(), folder.takes_replicas, may_have_it,
+                      parent != nullptr && &parent->context() == &folder && !ailing, !ailing,
                       room / static_cast<double>(1 + folder.load.replicas));
   };
   return std::ranges::max_element(shelves_, {}, merit)->context();
@@ -223,7 +227,7 @@ Task<> Replicas::WatchForStalls() {
     for (const Context& folder : contexts()) {
       if (folder.failure || !folder.stalled()) continue;
       for (const auto& [id, replica] : In(folder)) {
-        if (replica->primary() != nullptr || replica->backup() != nullptr) replica->StandDown();
+        if (replica->primary() != nullptr || replica->following() != nullptr) replica->StandDown();
       }
     }
   }
@@ -241,7 +245,7 @@ void Replicas::OnRecord(DbId id, const catalog::Database* record) {
   if (!record->dropped) by_name_[record->name] = id;
   Replica* const known = Find(id);
   if (known == nullptr && !listed_) commons_.unfound.insert(id);
-  (known != nullptr ? *known : Ensure(id, ChooseFolder())).Confirm(*record);
+  (known != nullptr ? *known : Ensure(id, ChooseFolder(*record))).Confirm(*record);
 }
 
 void Replicas::OnListed() {
@@ -293,7 +297,7 @@ Task<> Replicas::Trace(DbId id) {
 
 // ---- Peers
 
-void Replicas::HandleAsBackup(rpc::Handlers& handlers) {
+void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
   handlers.On<Ping>([this](rpc::Channel& channel, Ping ping) {
     // A new caller may be a host that has just started, and that refused this one a moment ago.
     if (sessions_.Find(channel) == nullptr) context_.links.Redial();
@@ -371,18 +375,18 @@ void Replicas::HandleAsPrimary(rpc::Handlers& handlers) {
   });
 }
 
-// Each primary keeps to its own host's budget, but many of them may have their backups here.
+// Each primary keeps to its own host's budget, but many of them may have their followers here.
 void Replicas::RelieveMemory() {
   const auto bytes = [](const Replica* replica) {
     return replica->store().history().memory_bytes();
   };
-  std::vector<Replica*> backups;
+  std::vector<Replica*> followers;
   for (const auto& [id, replica] : replicas_) {
-    if (replica->backup() != nullptr) backups.push_back(replica.get());
+    if (replica->following() != nullptr) followers.push_back(replica.get());
   }
-  std::ranges::sort(backups, std::greater(), bytes);
+  std::ranges::sort(followers, std::greater(), bytes);
   std::size_t left_bytes = MemoryBytes();
-  for (Replica* replica : backups) {
+  for (Replica* replica : followers) {
     if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
     left_bytes -= bytes(replica);
     replica->FlushSoon();

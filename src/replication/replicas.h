@@ -2,7 +2,7 @@
 // host's part of the catalog, and passes each message to the replica that it is for.
 //
 // A replica is created only on the catalog's word, never on a peer's: a primary that was deposed
-// long ago must not find new backups.
+// long ago must not find new followers.
 #pragma once
 
 #include <deque>
@@ -90,7 +90,7 @@ class Replicas {
   Task<Result<>> OpenOneOfSeveral(Shelf& shelf);
   Task<> WatchForStalls();
   Task<> PrepareForListing();
-  Context& ChooseFolder();
+  Context& ChooseFolder(const catalog::Database& record);
   // It is made in `folder` if there is none.
   Replica& Ensure(DbId id, Context& folder);
   // These three count doubles too.
@@ -103,7 +103,7 @@ class Replicas {
   void OnListed();
   Task<> Trace(DbId id);
 
-  void HandleAsBackup(rpc::Handlers& handlers);
+  void HandleAsFollower(rpc::Handlers& handlers);
   void HandleAsPrimary(rpc::Handlers& handlers);
   void RelieveMemory();
 

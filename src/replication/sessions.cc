@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <ranges>
+#include "replication/fitness.h"
 
 namespace neap::replication {
 namespace {
 
 Condition Told(const Condition* own) {
   Condition told = *own;
-  told.leaving |= told.failing || told.slow;
+  told.leaving = !Judge(*own).may_follow;
   return told;
 }
 

@@ -12,7 +12,7 @@ enum class State : std::uint8_t {
 
   // It is a member.
   kSeeking,  // It has no primary, and may stand for that itself.
-  kBacking,
+  kFollowing,
   kLeading,
 
   // It is not, or has not been since it began to erase itself.
@@ -31,8 +31,8 @@ enum class State : std::uint8_t {
     case kRecalled:
       return to == kSeeking || to == kDismissed;
     case kSeeking:
-      return to == kBacking || to == kLeading || to == kDismissed;
-    case kBacking:
+      return to == kFollowing || to == kLeading || to == kDismissed;
+    case kFollowing:
     case kLeading:
       return to == kSeeking;
     case kDismissed:

@@ -73,6 +73,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   persisted_ = durable_ = history_.last().index;
   results_.Reset(history_.last().index);
   stored_version_ = record_.version;
+  recent_.OnReplaced();
   holdings_.Need(NeededFiles());
   holdings_.KeepFound(std::move(files));
   CountMemory();
@@ -238,7 +239,13 @@ void Store::Persist(LogIndex through) {
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
   NEAP_CHECK(index <= persisted_);
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
+    recent_.OnCommitted({history_.at(next).epoch, next});
     if (!history_.at(next).is_edit) continue;
+    if (const std::optional<LogIndex> flushed = EditOf(history_.at(next)).flushed_index) {
+      const auto& archive = context_.directory.settings().archive;
+      const bool keeps = archive && !archive->state.off_since && !record_.archiving.state.off_since;
+      recent_.OnFlush(*flushed, keeps ? std::optional(context_.runtime.Now()) : std::nullopt);
+    }
     const Instant floor = holdings_.ManifestFloor();
     const auto on_edit = [&](const engine::Edit& edit, const std::vector<FileId>& dropped) {
       Retire(holdings_.Release(dropped, floor));
@@ -268,6 +275,7 @@ void Store::Replace(History history) {
   const Instant floor = holdings_.ManifestFloor();
   history_ = std::move(history);
   results_.Reset(history_.last().index);
+  recent_.OnReplaced();
   Retire(holdings_.NeedOnly(NeededFiles(), floor));
   persisted_ = history_.last().index;
   durable_ = 0;

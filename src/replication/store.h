@@ -17,6 +17,7 @@
 #include "replication/history.h"
 #include "replication/holdings.h"
 #include "replication/kept_results.h"
+#include "replication/recent_log.h"
 
 namespace neap::replication {
 
@@ -41,6 +42,7 @@ class Store {
   [[nodiscard]] const KeptResults& results() const { return results_; }
   [[nodiscard]] engine::LinesCopy& lines() { return lines_; }
   [[nodiscard]] const engine::LinesCopy& lines() const { return lines_; }
+  [[nodiscard]] RecentLog& recent() { return recent_; }
   [[nodiscard]] Holdings& holdings() { return holdings_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
   [[nodiscard]] Standing standing() const { return standing_; }
@@ -160,6 +162,7 @@ class Store {
   History history_;
   KeptResults results_{context_.runtime, context_.commons.results_budget};
   engine::LinesCopy lines_;
+  RecentLog recent_{history_, context_.reclaimer};
   Holdings holdings_;
   std::vector<FileId> lost_;
   std::vector<std::weak_ptr<const Store>> doubles_;

@@ -25,7 +25,7 @@ inline constexpr Duration kConfirmPatience = 300ms;
 
 // ---- Leases
 
-// Each heartbeat asks for a lease, which its sender trusts from sending it. The backup that
+// Each heartbeat asks for a lease, which its sender trusts from sending it. The follower that
 // answers lets nobody else lead for AtMost(lease) from receiving it, which allows for clocks that
 // run at different rates. These are the longest, which a host that has restarted must assume.
 inline constexpr Duration kLease = 800ms;
@@ -66,7 +66,7 @@ inline constexpr int kUnusedTicks = 50;
 inline constexpr Duration kLogStall = 3s;
 inline constexpr Duration kBulkStall = 10s;
 
-// How long an in-sync backup that can be heard may take to catch up before it is evicted.
+// How long an in-sync follower that can be heard may take to catch up before it is evicted.
 inline constexpr Duration kCatchUp = 5s;
 
 static_assert(kRenewal < kTick && 2 * kTick <= kShortLease && 2 * kTicksPerPing * kTick < kLease);
@@ -88,7 +88,7 @@ static_assert(kAlone > kSilence + kCatchUp);
 
 // ---- Membership
 
-// An evicted backup must keep up for this long, and twice as long each time that it fails again.
+// An evicted follower must keep up for this long, and twice as long each time that it fails again.
 inline constexpr Duration kFirstProbation = 250ms;
 inline constexpr Duration kLongestProbation = 30s;
 inline constexpr Duration kForgiveness = 1min;

@@ -179,8 +179,7 @@ bool Block::Expand(const Child& line, const Totals& totals, std::size_t coded_by
   }
   items[size_] = item_here();
   prefix_bytes_ = CommonPrefix(key(0), previous);
-  return decoder.rest().empty() && value_end == totals.value_bytes && key(0) == line.first_key &&
-         previous == line.last_key &&
+  return decoder.rest().empty() && value_end == totals.value_bytes &&
          (Into == Form::kPacked || coded_bytes + left_out_bytes == line.extent.size_bytes);
 }
 
@@ -198,15 +197,9 @@ Entry Block::entry(std::size_t at) const {
 }
 
 void Block::Prefetch() const {
-  constexpr std::size_t kLineBytes = 64;
   constexpr std::size_t kMostBytes = 4 * kKiB;
-  const auto fetch = [](const void* start, std::size_t size) {
-    for (std::size_t at = 0; at < size && at < kMostBytes; at += kLineBytes) {
-      __builtin_prefetch(static_cast<const char*>(start) + at);
-    }
-  };
-  fetch(items_.get(), size_ * sizeof(Item));
-  fetch(keys_, coded_keys_ - keys_);
+  table::Prefetch(items_.get(), std::min(size_ * sizeof(Item), kMostBytes));
+  table::Prefetch(keys_, std::min<std::size_t>(coded_keys_ - keys_, kMostBytes));
 }
 
 std::size_t Block::From(std::string_view wanted) const {

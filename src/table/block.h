@@ -19,7 +19,7 @@ class Block {
   enum class Form : std::uint8_t { kPacked, kLoose, kSkeleton };
 
   // These check their bytes against `line`, the index line that points to the block, and keep none
-  // of them.
+  // of them. Whether its keys are those of the line is for the caller to check.
   static Result<std::shared_ptr<const Block>> Decode(const Child& line, const Bytes& stored,
                                                      const Style& style);
   // As Decode, but it may leave the values out.

@@ -2,14 +2,19 @@
 //
 // There is no table to search. Whoever can name a page has a Slot for it, and the cache only
 // decides which slots to empty. A run's pages therefore leave memory along with the run.
+//
+// An index page serves hundreds of keys, and a row one. So index pages have a clock of their own,
+// whose hand moves far more slowly until they fill most of the budget.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <type_traits>
+#include <vector>
 
 #include "base/task.h"
 #include "io/runtime.h"
@@ -20,6 +25,8 @@ namespace neap::table {
 // Used only on the loop. It must outlive the runs and cursors that use it.
 class Cache {
  public:
+  class Slots;
+
   // For an index page; or for a block, or else some of its Rows.
   class Slot : public internal::Linked {
    public:
@@ -47,10 +54,40 @@ class Cache {
     void Clear();
 
     Cache* cache_ = nullptr;
+    Slots* owner_ = nullptr;
     std::shared_ptr<const void> page_;
     std::uint32_t size_bytes_ = 0;
     mutable bool used_ = false;  // Since the clock hand last passed.
     bool holds_rows_ = false;
+    bool holds_index_ = false;
+    std::uint8_t number_ = 0;  // In its owner.
+  };
+
+  // For the blocks of a section. Few are cached, so only those have a slot.
+  class Slots {
+   public:
+    static constexpr std::size_t kMost = 64;
+
+    Slots() = default;
+    Slots(const Slots&) = delete;
+    Slots& operator=(const Slots&) = delete;
+
+    // Null unless it holds a page.
+    [[nodiscard]] Slot* Find(std::size_t at) const {
+      return (present_ >> at) % 2 != 0 ? slots_[Rank(at)].get() : nullptr;
+    }
+
+   private:
+    friend class Cache;
+
+    [[nodiscard]] std::ptrdiff_t Rank(std::size_t at) const {
+      return std::popcount(present_ & ((std::uint64_t{1} << at) - 1));
+    }
+    Slot& Make(std::size_t at);
+    void Erase(const Slot& slot);
+
+    std::uint64_t present_ = 0;
+    std::vector<std::unique_ptr<Slot>> slots_;
   };
 
   // Memory that grows with the number of files and cannot be evicted. The pages make room for it,
@@ -86,23 +123,39 @@ class Cache {
     slot.used_ = true;
     return slot.Peek<Page>();
   }
-  // Replaces what `slot` holds. It may evict any page, so the caller must hold the one that owns
-  // `slot`.
+  // These replace what the slot holds. They may evict any page, so the caller must hold the one
+  // that owns the slot.
   template <class Page>
-  void Put(Slot& slot, const std::shared_ptr<const Page>& page) {
-    Put(slot, page, page->memory_bytes(), std::is_same_v<Page, Rows>);
+  void PutIndex(Slot& slot, const std::shared_ptr<const Page>& page) {
+    if (page->memory_bytes() <= budget_bytes_) Put(slot, page, page->memory_bytes(), false);
+  }
+  template <class Page>
+  void Put(Slots& slots, std::size_t at, const std::shared_ptr<const Page>& page) {
+    ++misses_;
+    const std::size_t size_bytes = page->memory_bytes() + kSlotBytes;
+    if (size_bytes <= budget_bytes_)
+      Put(slots.Make(at), page, size_bytes, std::is_same_v<Page, Rows>);
   }
 
   [[nodiscard]] bool has_room() const { return size_bytes_ < budget_bytes_ / 8 * 7; }
-  // Whether a lookup that missed should cache the whole block, rather than add a row to `slot`.
-  [[nodiscard]] bool WantsWholeBlock(const Slot& slot) const;
-  void PutRow(Slot& slot, const Probe& probe, const Found& found);
+  // Whether a lookup that missed should cache the whole block, rather than add a row to `slot`,
+  // which may be null.
+  [[nodiscard]] bool WantsWholeBlock(const Slot* slot) const;
+  void PutRow(Slots& slots, std::size_t at, const Probe& probe, const Found& found);
+
+  // Runs say how large their files are.
+  void OnOpened(std::uint64_t file_bytes) { open_bytes_ += file_bytes; }
+  void OnClosed(std::uint64_t file_bytes) { open_bytes_ -= file_bytes; }
+  // The budget that would hold the indexes of all open runs. Zero if this one does.
+  [[nodiscard]] std::uint64_t wanted_bytes() const;
 
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
   // For its runs' work that would hold up the loop. May be null.
   [[nodiscard]] io::Runtime* runtime() const { return runtime_; }
 
  private:
+  static constexpr std::size_t kSlotBytes = sizeof(Slot) + (2 * sizeof(void*));
+
   struct Dead {
     std::shared_ptr<const void> page;
     std::size_t size_bytes = 0;
@@ -111,7 +164,8 @@ class Cache {
   void Put(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes, bool is_rows);
   void Fill(Slot& slot, std::shared_ptr<const void> page, std::size_t size_bytes);
   void SetCharged(std::size_t bytes);
-  void AdvanceHand();
+  void EvictSome(const Slot& filling);
+  void AdvanceHand(internal::LinkedList<Slot>& clock, const Slot& filling);
   void FreeSoon();
   void FreeOneDead();
 
@@ -120,7 +174,11 @@ class Cache {
   std::size_t charged_bytes_ = 0;
   std::size_t size_bytes_ = 0;
   std::uint64_t misses_ = 0;
-  internal::LinkedList<Slot> clock_;
+  std::uint64_t open_bytes_ = 0;
+  internal::LinkedList<Slot> clock_;  // Of blocks and rows.
+  internal::LinkedList<Slot> index_clock_;
+  std::size_t index_bytes_ = 0;
+  std::uint64_t steps_ = 0;
   std::deque<Dead> dead_;  // They count until they are freed, and are the first to be evicted.
   io::Runtime* runtime_ = nullptr;
   std::optional<io::Timer> freeing_;

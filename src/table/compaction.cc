@@ -39,6 +39,9 @@ Result<> CheckPlan(const Plan& plan, std::size_t slices) {
       least < Plan::kLeastPieceBytes || most > Plan::kMostPieceBytes) {
     return Fail(ErrorKind::kInvalid, "a job has a format, or a size of piece, that is unknown");
   }
+  if (plan.slots && (plan.kind != Plan::Kind::kRewrite || !plan.slots->Sound())) {
+    return Fail(ErrorKind::kInvalid, "a job has slots that no rewrite could keep");
+  }
   if (plan.slice_bytes == 0) return Fail(ErrorKind::kInvalid, "a job has a slice size of zero");
   if (slices == 0 || (plan.kind == Plan::Kind::kMerge && slices > 1)) {
     return Fail(ErrorKind::kInvalid, "a job cannot have {} slices", slices);
@@ -108,7 +111,7 @@ Result<> StartSweeps(const Plan& plan, const Style& style, const Sweeps& runs,
     const bool lends = !plan.whole_files && style.Takes(run->outline().style);
     const Depth touched = lends && style.loose() ? Depth::kKeys : Depth::kAll;
     std::vector<Depth> depths(run->sections().size(), touched);
-    if (lends) {
+    if (lends && !plan.Converts(run->outline().small_blocks)) {
       std::ranges::transform(UntouchedSections(plan, *run, runs), depths.begin(),
                              [&](bool untouched) { return untouched ? Depth::kIndex : touched; });
     }

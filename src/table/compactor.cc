@@ -37,7 +37,7 @@ void Compactor::Begin(std::span<const std::unique_ptr<Sweep>> runs, bool last_sl
     const Outline& outline = runs[i]->outline();
     auto cursor = std::make_unique<SweepCursor>(*runs[i]);
     runs_[i] = {cursor.get(), outline.summary.deleted, style_.Takes(outline.style),
-                begun_inputs_++};
+                plan_.Converts(outline.small_blocks), begun_inputs_++};
     layers.push_back({std::move(cursor), &runs_[i].deleted});
     begun_input_bytes_ += runs[i]->source().size_bytes();
   }
@@ -89,6 +89,9 @@ void Compactor::TakeFromLeader() {
 bool Compactor::MayCopyWhole(const RunState& run, std::optional<std::string_view> limit) const {
   const Child& line = run.cursor->line();
   if (run.cursor->at() != 0 || !run.same_style || plan_.whole_files) return false;
+  if (run.converted && line.entries > 1 && line.extent.size_bytes > kSmallBlockBytes * 3 / 2) {
+    return false;
+  }
   if (line.first_expiry && *line.first_expiry <= plan_.now) return false;
   if (plan_.kind == Plan::Kind::kRewrite && line.tombstones > 0) return false;
   if (!plan_.MayCopy(line.extent.size_bytes) || !Within(line.last_key, limit)) return false;
@@ -110,7 +113,7 @@ void Compactor::TakeEntries(const RunState& run, const Block& block,
   std::size_t to = from + 1;
   if (Keeps(block, from)) {
     const std::size_t end = limit ? block.Onward(from, *limit) : block.size();
-    if (cursor.line().tombstones == 0 && !cursor.line().first_expiry) to = end;
+    if (cursor.line().tombstones == 0 && !cursor.line().first_expiry && !plan_.slots) to = end;
     while (to < end && Keeps(block, to)) ++to;
     to = writer_->Copy(block, from, to, run.place());
   } else if (plan_.kind == Plan::Kind::kMerge) {
@@ -122,6 +125,7 @@ void Compactor::TakeEntries(const RunState& run, const Block& block,
 
 // Whether the entry goes to the output as it is.
 bool Compactor::Keeps(const Block& block, std::size_t at) const {
+  if (plan_.slots && !plan_.slots->Contains(SlotOf(block.key(at)))) return false;
   const EntryKind kind = block.kind(at);
   if (kind == EntryKind::kValue) return true;
   if (kind == EntryKind::kTombstone) return plan_.kind == Plan::Kind::kMerge;
@@ -151,7 +155,7 @@ void Compactor::StartOutput() {
     block_bytes =
         std::clamp<std::uint64_t>(plan_.slice_bytes / Plan::kLeastBlocksInSlice, 1, block_bytes);
   }
-  writer_ = std::make_unique<Writer>(style_, block_bytes);
+  writer_ = std::make_unique<Writer>(style_, block_bytes, plan_.format);
 }
 
 void Compactor::CloseOutput() {

@@ -36,6 +36,7 @@ class Compactor {
     SweepCursor* cursor = nullptr;
     RangeSet deleted;
     bool same_style = false;
+    bool converted = false;  // See Plan::Converts.
     std::uint32_t input = 0;
     std::uint64_t entered_offset = 0;  // Of the last block that entries were taken from.
 

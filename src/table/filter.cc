@@ -36,7 +36,8 @@ struct Mark {
 std::uint64_t HashKey(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
 
 void BuildFilter(std::span<const std::uint64_t> hashes, std::string& filter) {
-  const std::size_t words = ((hashes.size() * kBitsPerKey) + 63) / 64;
+  // A quarter of a word is not rounded up, or a block of eight keys would have 16 bits for each.
+  const std::size_t words = std::max<std::size_t>(((hashes.size() * kBitsPerKey) + 47) / 64, 1);
   filter.assign(8 * words, '\0');
   char* bytes = filter.data();
   for (const std::uint64_t hash : hashes) {

@@ -1,4 +1,4 @@
-// table/filter.h: one block's Bloom filter: 10 bits a key, wrong about 1.2% of the time.
+// table/filter.h: one block's Bloom filter: about 10 bits a key, wrong 1 to 3% of the time.
 //
 // Each block has its own, so that a block copied whole brings its filter along unread.
 #pragma once

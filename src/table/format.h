@@ -21,8 +21,11 @@ inline constexpr std::string_view kMagic = "neap run 1\n";
 // The size (8 bytes) and checksum (8) of the trailer before it, little-endian; then the magic.
 inline constexpr std::size_t kFooterBytes = 16 + kMagic.size();
 
-// What a block holds before compression, as a rule.
+// The most that a block holds before compression, as a rule.
 inline constexpr std::size_t kBlockBytes = 16 * kKiB;
+// From format 6, about what it takes in the file. That is what a lookup reads.
+inline constexpr std::size_t kSmallBlockBytes = 4 * kKiB;
+inline constexpr std::size_t kMaxSectionBlocks = 64;
 // A larger block has a section to itself, which a merge fetches only when its key comes up.
 inline constexpr std::size_t kLargeBlockBytes = kMiB;
 
@@ -37,6 +40,7 @@ struct Extent {
   [[nodiscard]] bool Inside(std::uint64_t from, std::uint64_t to) const {
     return from <= offset && offset <= to && size_bytes <= to - offset;
   }
+  bool operator==(const Extent&) const = default;
 };
 
 // One line of an index page. The root's lines are index pages, and theirs are blocks.
@@ -70,6 +74,7 @@ inline constexpr std::uint32_t kEntryKinds = 3;
 // It is followed by each deleted range.
 struct Trailer {
   static constexpr std::size_t kFieldsInV1 = 5;
+  static constexpr std::size_t kFieldsInV5 = 7;
 
   Compression compression = Compression::kNone;
   Counts counts;
@@ -78,6 +83,7 @@ struct Trailer {
   Extent root;
   Layout layout = Layout::kPacked;
   std::vector<std::string_view> symbols;
+  bool small_blocks = false;
 };
 
 [[nodiscard]] inline Failure Damaged(std::string_view what, std::uint64_t offset) {

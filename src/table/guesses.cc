@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "table/lines.h"
 #include "table/loose.h"
 
 namespace neap::table {
@@ -61,6 +62,21 @@ std::optional<Section> SectionWithPageAt(const Bytes& bytes, std::uint64_t offse
   return section;
 }
 
+std::optional<Section> SectionWithTersePageAt(const Bytes& bytes, std::uint64_t offset,
+                                              std::size_t at) {
+  const std::optional<Lines> lines = FindTerseLines(bytes.view().substr(at), offset);
+  if (!lines || lines->children.back().extent.end() != offset + at) return std::nullopt;
+  const std::string_view page = bytes.view().substr(at, lines->page_bytes);
+  Section section{.page = {offset + at, static_cast<std::uint32_t>(page.size()), Checksum(page)},
+                  .first_key = std::string(lines->children.front().first_key),
+                  .last_key = std::string(lines->children.back().last_key),
+                  .terse = true};
+  for (const Child& line : lines->children) {
+    section.counts = Sum(section.counts, {line.entries, line.tombstones, 0, line.first_expiry});
+  }
+  return section;
+}
+
 }  // namespace
 
 std::optional<std::string> Combine(const std::vector<Bytes>& versions, const Confirm& confirm) {
@@ -102,6 +118,7 @@ Counts Sum(const Counts& left, const Counts& right) {
 
 std::optional<Section> FindSection(const Bytes& bytes, std::uint64_t offset) {
   for (std::size_t at = 1; at < bytes.size(); ++at) {
+    if (auto section = SectionWithTersePageAt(bytes, offset, at)) return section;
     if (auto section = SectionWithPageAt(bytes, offset, at)) return section;
   }
   return std::nullopt;

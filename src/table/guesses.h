@@ -33,6 +33,7 @@ struct Section {
   std::string first_key;
   std::string last_key;
   Counts counts;
+  bool terse = false;
 };
 // With no root to say where it ends, finds the section that begins `bytes`, at `offset` in its
 // file. Its index page is the one whose lines lead from there to the page itself.

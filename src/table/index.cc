@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
-#include "base/codec.h"
 #include "table/keys.h"
+#include "table/lines.h"
 
 namespace neap::table {
 namespace {
@@ -17,23 +17,33 @@ bool MayFollow(const Child& child, const Child* previous, const Child& line) {
 
 }  // namespace
 
-Result<std::shared_ptr<const Index>> Index::Decode(const Child& line, const Bytes& stored) {
+Result<std::shared_ptr<Index>> Index::Parse(const Child& line, const Bytes& stored) {
   NEAP_TRY(Verify(line.extent, stored.view()));
-  auto index = std::make_shared<Index>();
-  index->stored_ = stored;
-  std::vector<Child>& children = index->children_;
-
-  Decoder decoder(stored);
-  bool sound = !stored.empty();
-  while (sound && !decoder.rest().empty()) {
-    const auto child = decoder.Take<Child>();
-    sound = MayFollow(child, children.empty() ? nullptr : &children.back(), line);
-    children.push_back(child);
-  }
-  if (!sound || decoder.failed() || children.front().first_key != line.first_key ||
-      children.back().last_key != line.last_key) {
+  std::optional<Lines> lines = ParseLines(stored.view());
+  const Child* previous = nullptr;
+  const auto follows = [&](const Child& child) {
+    return MayFollow(child, std::exchange(previous, &child), line);
+  };
+  if (!lines || !std::ranges::all_of(lines->children, follows) ||
+      lines->children.front().first_key != line.first_key ||
+      lines->children.back().last_key != line.last_key) {
     return Damaged("a malformed index page", line.extent.offset);
   }
+  auto index = std::make_shared<Index>();
+  index->stored_ = stored;
+  index->children_ = std::move(lines->children);
+  index->keys_ = std::move(lines->keys);
+  return index;
+}
+
+Result<std::shared_ptr<const Index>> Index::Decode(const Child& line, const Bytes& stored) {
+  return Parse(line, stored);
+}
+
+Result<std::shared_ptr<const Index>> Index::DecodeRoot(const Child& line, const Bytes& stored) {
+  NEAP_LET(std::shared_ptr<Index> index, Parse(line, stored));
+  std::vector<Child>& children = index->children_;
+  children.shrink_to_fit();
   index->prefix_bytes_ = CommonPrefix(line.first_key, line.last_key);
   index->heads_.reserve(children.size());
   for (const Child& child : children) index->heads_.push_back(index->Head(child.last_key));
@@ -55,7 +65,7 @@ std::uint64_t Index::Head(std::string_view key) const {
 }
 
 std::size_t Index::memory_bytes() const {
-  return sizeof(Index) + stored_.size() + (children_.capacity() * sizeof(Child)) +
+  return sizeof(Index) + stored_.size() + keys_.size() + (children_.capacity() * sizeof(Child)) +
          (slots_.size() * (sizeof(Cache::Slot) + sizeof(std::uint64_t)));
 }
 

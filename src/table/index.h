@@ -17,6 +17,8 @@ class Index {
  public:
   // Checks `stored` against `line`, the line that points to it. The page keeps `stored`.
   static Result<std::shared_ptr<const Index>> Decode(const Child& line, const Bytes& stored);
+  // The same for a root that will be searched. Only such a one has From and slot.
+  static Result<std::shared_ptr<const Index>> DecodeRoot(const Child& line, const Bytes& stored);
 
   // At least one. They are in order, both by key and in the file, and lie before this page.
   [[nodiscard]] std::span<const Child> children() const { return children_; }
@@ -34,6 +36,7 @@ class Index {
   [[nodiscard]] std::size_t memory_bytes() const;
 
  private:
+  static Result<std::shared_ptr<Index>> Parse(const Child& line, const Bytes& stored);
   [[nodiscard]] std::uint64_t Head(std::string_view key) const;
 
   // A search is bound by memory, so it runs over eight bytes of each child's last key: those after
@@ -43,6 +46,7 @@ class Index {
   std::vector<Child> children_;
   mutable std::vector<Cache::Slot> slots_;
   Bytes stored_;
+  std::vector<char> keys_;  // Of a terse page.
 };
 
 }  // namespace neap::table

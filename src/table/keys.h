@@ -46,6 +46,14 @@ inline void AppendWord(std::string& out, std::uint64_t word) {
          static_cast<unsigned char>(a[common]) < static_cast<unsigned char>(b[common]);
 }
 
+// Asks for all of that memory at once, rather than a miss at a time.
+inline void Prefetch(const void* start, std::size_t size) {
+  constexpr std::size_t kLineBytes = 64;
+  for (std::size_t at = 0; at < size; at += kLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(start) + at);
+  }
+}
+
 inline constexpr std::size_t kStrideBytes = 16;
 
 // It reads and writes up to a stride past the end. `from` is elsewhere, or `size` before `to`.

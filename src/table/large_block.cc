@@ -16,10 +16,9 @@ std::size_t LargeValueBytes(const Child& line, const Bytes& stored, const Style&
 
 Task<Result<std::shared_ptr<const Block>>> DecodeLarge(io::Runtime* runtime, Child line,
                                                        Bytes stored, Style style) {
-  auto decode = [first = std::string(line.first_key), last = std::string(line.last_key),
-                 extent = line.extent, entries = line.entries, stored = std::move(stored),
+  auto decode = [extent = line.extent, entries = line.entries, stored = std::move(stored),
                  style = std::move(style)]() mutable {
-    return Block::Decode({first, last, extent, entries}, std::exchange(stored, {}), style);
+    return Block::Decode({.extent = extent, .entries = entries}, std::exchange(stored, {}), style);
   };
   co_return runtime == nullptr ? decode() : co_await io::Offload(*runtime, std::move(decode));
 }

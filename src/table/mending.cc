@@ -8,6 +8,7 @@
 #include "io/crunch.h"
 #include "table/guesses.h"
 #include "table/keys.h"
+#include "table/lines.h"
 #include "table/skim.h"
 
 namespace neap::table {
@@ -129,7 +130,8 @@ class Mender {
       NEAP_CO_LET(const std::optional<Section> section, co_await NextSection(all.page.end()));
       if (!section) break;
       if (root.empty()) all.first_key = section->first_key;
-      all = {section->page, all.first_key, section->last_key, Sum(all.counts, section->counts)};
+      all = {section->page, all.first_key, section->last_key, Sum(all.counts, section->counts),
+             section->terse};
       Encoder(root).Put(Child{section->first_key, section->last_key, section->page});
     }
     const Extent extent{all.page.end(), static_cast<std::uint32_t>(root.size()), Checksum(root)};
@@ -141,8 +143,14 @@ class Mender {
       for (const Compression compression :
            {Compression::kNone, Compression::kLz4, Compression::kZstd}) {
         for (const Layout layout : {Layout::kPacked, Layout::kLoose}) {
-          tails_.push_back(WithFooter(Encode(
-              Trailer{compression, all.counts, all.first_key, all.last_key, extent, layout})));
+          tails_.push_back(WithFooter(Encode(Trailer{compression,
+                                                     all.counts,
+                                                     all.first_key,
+                                                     all.last_key,
+                                                     extent,
+                                                     layout,
+                                                     {},
+                                                     all.terse})));
         }
       }
       // Or only the footer is damaged.
@@ -176,8 +184,10 @@ class Mender {
       const Extent extent = sections.Take<Child>().extent;
       NEAP_CO_LET(const std::optional<Bytes> page, co_await Take(extent, Part::kIndex));
       if (!page) continue;
-      for (Decoder lines(*page); !lines.rest().empty();) {
-        const Extent line = lines.Take<Child>().extent;
+      const std::optional<Lines> lines = ParseLines(page->view());
+      if (!lines) co_return Damaged("a malformed index page", extent.offset);
+      for (const Child& child : lines->children) {
+        const Extent& line = child.extent;
         NEAP_CO_LET(const std::optional<Bytes> block, co_await Take(line, Part::kBlock));
         if (block) NEAP_CO_TRY(co_await PutAt(line.offset, *block));
       }

@@ -31,7 +31,8 @@ Result<Outline> DecodeTrailer(const Extent& extent, const Bytes& stored) {
   const auto trailer = decoder.Take<Trailer>();
   Outline outline{{trailer.counts, std::string(trailer.first_key), std::string(trailer.last_key)},
                   {trailer.compression, trailer.layout},
-                  trailer.root};
+                  trailer.root,
+                  trailer.small_blocks};
   bool sound = trailer.root.Inside(kMagic.size(), extent.offset) &&
                outline.has_entries() == (trailer.counts.entries > 0) &&
                trailer.layout <= Layout::kLoose;

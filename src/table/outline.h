@@ -16,6 +16,7 @@ struct Outline {
   Summary summary;
   Style style;
   Extent root;
+  bool small_blocks = false;
 
   [[nodiscard]] bool has_entries() const { return root.size_bytes > 0; }
   // It points into this outline.

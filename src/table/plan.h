@@ -3,15 +3,18 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "base/format.h"
 #include "base/ids.h"
+#include "base/slots.h"
 #include "table/entry.h"
 
 namespace neap::table {
 
 struct Plan {
   static constexpr std::size_t kFieldsInV4 = 7;
+  static constexpr std::size_t kFieldsInV5 = 8;
 
   enum class Kind : std::uint8_t {
     // Of a slice's adjacent runs, into exactly one. It keeps tombstones and range tombstones, and
@@ -28,9 +31,15 @@ struct Plan {
   static constexpr std::size_t kLeastPieceBytes = 16 * kKiB;
   static constexpr std::size_t kMostPieceBytes = 8 * kMiB;
 
-  // Whether a block of this size is small enough to be copied whole.
+  // Whether a block of this size may be copied whole, with no look at its keys.
   [[nodiscard]] bool MayCopy(std::uint64_t size_bytes) const {
+    if (slots) return false;
     return kind == Kind::kMerge || size_bytes <= slice_bytes / kLeastBlocksInSlice;
+  }
+
+  // Whether an input's blocks are to be cut smaller.
+  [[nodiscard]] bool Converts(bool has_small_blocks) const {
+    return format >= Format::kV6 && !has_small_blocks;
   }
 
   Kind kind = Kind::kMerge;
@@ -46,6 +55,7 @@ struct Plan {
   std::size_t message_bytes = kMiB;
   // From format 5: the patches have every byte of the outputs, and copy none from the inputs.
   bool whole_files = false;
+  std::optional<SlotSet> slots;  // From format 6. A rewrite drops the keys of all others.
 };
 
 }  // namespace neap::table

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <utility>
+
 #include "base/codec.h"
 
 namespace neap::table {
@@ -21,8 +23,10 @@ Rows::Ref Rows::With(const Ref& rows, const Probe& probe, const Found& found, st
   more->last_miss_ = now;
   more->items_.reserve(old.items_.size() + 1);
   more->items_ = old.items_;
-  more->items_.push_back(
-      {static_cast<std::uint32_t>(old.encoded_.size()), static_cast<std::uint16_t>(probe.hash)});
+  // The hand may be about to reach these rows, and one that was read ahead has yet to be asked for.
+  const bool used = probe.warming.has_value();
+  more->items_.push_back({static_cast<std::uint32_t>(old.encoded_.size()),
+                          static_cast<std::uint16_t>(probe.hash), used});
   more->encoded_.reserve(old.encoded_.size() + probe.key.size() + found.value.size() +
                          kNumberBytes);
   Encoder encoder(more->encoded_.append(old.encoded_));
@@ -40,7 +44,7 @@ Rows::Ref Rows::StillUsed(const Ref& rows) {
   }
   if (count == 0) return nullptr;
   if (count == rows->items_.size()) {
-    for (const Item& item : rows->items_) item.used = false;
+    for (const Item& item : rows->items_) item.was_used = std::exchange(item.used, false);
     return rows;
   }
 
@@ -50,7 +54,8 @@ Rows::Ref Rows::StillUsed(const Ref& rows) {
   fewer->encoded_.reserve(bytes);
   for (const Item& item : rows->items_) {
     if (!item.used) continue;
-    fewer->items_.push_back({static_cast<std::uint32_t>(fewer->encoded_.size()), item.hash});
+    fewer->items_.push_back(
+        {static_cast<std::uint32_t>(fewer->encoded_.size()), item.hash, false, true});
     fewer->encoded_.append(rows->encoded(item));
   }
   return fewer;
@@ -66,6 +71,18 @@ std::optional<Found> Rows::Find(const Ref& rows, const Probe& probe) {
     return decoder.Take<Found>();
   }
   return std::nullopt;
+}
+
+std::vector<std::string> Rows::HotKeys() const {
+  std::vector<std::string> keys;
+  for (const Item& item : items_) {
+    if (!item.used && !item.was_used) continue;
+    const Bytes row(nullptr, encoded(item));
+    Decoder decoder(row);
+    const auto key = decoder.Take<std::string_view>();
+    if (decoder.Take<Found>().kind == Found::Kind::kValue) keys.emplace_back(key);
+  }
+  return keys;
 }
 
 std::size_t Rows::memory_bytes() const {

@@ -22,6 +22,10 @@ inline void MarkUsed(bool& used) {
   if (!flag.load(std::memory_order_relaxed)) flag.store(true, std::memory_order_relaxed);
 }
 
+[[nodiscard]] inline bool IsUsed(bool& used) {
+  return std::atomic_ref(used).load(std::memory_order_relaxed);
+}
+
 // Values are lent out, so adding or dropping rows makes a new one.
 class Rows {
  public:
@@ -34,6 +38,8 @@ class Rows {
   [[nodiscard]] static Ref StillUsed(const Ref& rows);
   [[nodiscard]] static std::optional<Found> Find(const Ref& rows, const Probe& probe);
 
+  // Of those that have a value, and have ever been found.
+  [[nodiscard]] std::vector<std::string> HotKeys() const;
   // The `now` of the newest row.
   [[nodiscard]] std::uint64_t last_miss() const { return last_miss_; }
   [[nodiscard]] std::size_t memory_bytes() const;
@@ -43,6 +49,7 @@ class Rows {
     std::uint32_t start = 0;  // In `encoded_`.
     std::uint16_t hash = 0;
     mutable bool used = false;
+    mutable bool was_used = false;
   };
 
   [[nodiscard]] std::string_view encoded(const Item& item) const;

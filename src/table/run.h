@@ -6,7 +6,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "table/block_map.h"
 #include "table/cache.h"
 #include "table/cursor.h"
 #include "table/lookup.h"
@@ -26,6 +28,18 @@ struct BlockSpan {
   // Zero if its index page is damaged. The span is then that of all the page's blocks.
   std::uint32_t entries = 0;
   std::uint64_t end = 0;  // The offset at which to ask for the next.
+};
+
+// How far a scan will probably go, so that it can read as much at once.
+struct Expected {
+  std::optional<std::string_view> end;  // It must outlive the cursor.
+  std::size_t entries = 0;
+};
+
+// To look it up is to cache again something that a run had cached.
+struct WarmKey {
+  std::string key;
+  Warmth warmth = Warmth::kRow;
 };
 
 // Holds only its summary; all else is paged through the cache. Used only on the loop, but for
@@ -58,7 +72,8 @@ class Run : public std::enable_shared_from_this<Run> {
   // it is used. Only the first blocks that it reads enter the cache.
   [[nodiscard]] std::unique_ptr<Cursor> Scan(std::string_view start = {},
                                              Contents contents = Contents::kKeysAndValues,
-                                             Meter& meter = Meter::Unlimited());
+                                             Meter& meter = Meter::Unlimited(),
+                                             Expected expected = {});
 
   // The block that has the file's byte at `offset`, or whose index page does. Absent after the
   // last.
@@ -66,39 +81,68 @@ class Run : public std::enable_shared_from_this<Run> {
   // Where in the file the first block begins that has `key` or a later one. Absent if none has.
   Task<Result<std::optional<std::uint64_t>>> OffsetOf(std::string key);
 
+  // Whether it has been read, other than to warm it.
+  [[nodiscard]] bool in_demand() const { return in_demand_; }
+  // Adds what is cached of its section with that number. Returns false after the last.
+  bool ListWarm(std::size_t section, std::vector<WarmKey>& keys) const;
+
  private:
   class Scanner;
   template <class Page>
   using Ref = std::shared_ptr<const Page>;
 
-  // Goes through the pages that `index_at` gives, to the block that `search` is then asked about.
-  std::optional<Found> Follow(const Probe& probe, auto index_at, auto search) const;
-  // Null unless it can be had without waiting.
-  Ref<Index> IndexCached(const Child& line, Cache::Slot& slot);
-  // A Page is an Index or a Block. The caller holds the page that `line` and `slot` belong to.
-  template <class Page>
-  Task<Result<Ref<Page>>> LoadPage(const Child& line, Cache::Slot& slot);
-  template <class Page>
-  Result<Ref<Page>> Admit(const Child& line, Cache::Slot& slot, const Bytes& stored);
+  // A section's. The filters are null unless they have just been read.
+  using Pages = BlockMap::WithFilters;
+  // Whether an answer keeps its page alive. See Cache::Slot::Borrow.
+  enum class Holding : std::uint8_t { kShared, kBorrowed };
 
+  // Where memory alone takes a lookup: to the answer, or to the block that must be read.
+  struct Lead {
+    [[nodiscard]] bool needs_page() const { return !found && !block; }
+
+    std::optional<Found> found;
+    std::optional<std::size_t> block;
+  };
+
+  // One block. Whoever makes this holds the root and the map.
+  struct Spot {
+    const Child& section;
+    const BlockMap& map;
+    std::size_t at;
+  };
+
+  template <Holding How>
+  [[nodiscard]] Lead Consult(const Pages& pages, const Probe& probe) const;
   // What the cache has of the block's answer.
-  [[nodiscard]] std::optional<Found> Recall(const Child& line, Cache::Slot& slot,
-                                            const Probe& probe);
+  template <Holding How>
+  [[nodiscard]] std::optional<Found> Recall(const BlockMap& map, std::size_t at,
+                                            const Probe& probe) const;
+  // Caches the block and those around it, if the probe's last miss was nearby.
+  Task<Result<>> FollowTrail(Spot spot, const Probe& probe);
   // Answers from the stored block, and caches either that or the answer.
-  Result<Found> Learn(const Child& line, Cache::Slot& slot, const Bytes& stored,
-                      const Probe& probe);
-  [[nodiscard]] Result<Found> PickFrom(const Child& line, const Bytes& stored,
-                                       std::string_view key) const;
-
+  Result<Found> Learn(Spot spot, const Bytes& stored, const Probe& probe, bool whole);
+  [[nodiscard]] Result<Found> PickFrom(Spot spot, const Bytes& stored, std::string_view key) const;
   [[nodiscard]] bool Spans(std::string_view key) const;
   [[nodiscard]] Found Missing(std::string_view key) const;
-  [[nodiscard]] Found Search(Ref<Block> block, std::string_view key) const;
+  [[nodiscard]] Found Search(const BlockMap& map, Ref<Block> block, std::string_view key) const;
+
+  Task<Result<Bytes>> Read(const Extent& extent);
+  std::optional<Bytes> ReadCached(const Extent& extent);
+  Task<Result<Ref<Index>>> LoadRoot();
+  // These three decode a page, and cache it. `probe` is null for a scan.
+  Result<Ref<Index>> AdmitRoot(const Bytes& stored);
+  Result<Pages> AdmitSection(const Index& root, const Child& section, const Bytes& stored,
+                             const Probe* probe);
+  Result<Ref<Block>> AdmitBlock(Spot spot, const Bytes& stored);
+  // Fails unless the block's keys belong there.
+  static Result<Ref<Block>> InPlace(Spot spot, Result<Ref<Block>> block);
 
   std::shared_ptr<Source> source_;
   Cache& cache_;
   Outline outline_;
   const Child root_line_ = outline_.root_line();
   mutable Cache::Slot root_slot_;
+  mutable bool in_demand_ = false;
 };
 
 }  // namespace neap::table

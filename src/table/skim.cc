@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "io/crunch.h"
+#include "table/lines.h"
 #include "table/loose.h"
 #include "table/outline.h"
 
@@ -30,8 +31,10 @@ Result<Bytes> Reduce(const Stride& stride, const Bytes& bytes) {
     const Bytes page(nullptr, part(extent));
     kept += page.view();
     if (stride.depth == Depth::kIndex) continue;
-    for (Decoder lines(page); !lines.rest().empty();) {
-      const Extent block = lines.Take<Child>().extent;
+    const std::optional<Lines> lines = ParseLines(page.view());
+    if (!lines) return Damaged("a malformed section", extent.offset);
+    for (const Child& line : lines->children) {
+      const Extent& block = line.extent;
       const bool inside = block.Inside(std::exchange(from, block.end()), extent.offset);
       const auto skeleton = inside ? SkeletonOf(part(block)) : std::nullopt;
       if (!skeleton) return Damaged("a malformed section", extent.offset);

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <utility>
 
@@ -29,6 +30,8 @@ class Source {
                                                     std::size_t /*size*/) const {
     return std::nullopt;
   }
+  // Its file, if that is open, for such a thread to read later.
+  [[nodiscard]] virtual std::shared_ptr<io::File> Lend() const { return nullptr; }
   // Some of its bytes failed a check. Called before a reader returns kDamaged for them.
   virtual void ReportDamage() {}
   // Set for a stored file, which other replicas may have too.

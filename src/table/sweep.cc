@@ -183,10 +183,13 @@ const Block* SweepCursor::Decoded() {
   } else if (!block_) {
     auto decoded = depth() == Depth::kKeys ? Block::DecodeSkeleton(*line_, fetched_.view())
                                            : Block::Decode(*line_, fetched_, style_);
-    if (decoded) {
-      block_ = *std::move(decoded);
-    } else {
+    if (!decoded) {
       Stop(decoded.error());
+    } else if (const Block& block = **decoded;
+               block.key(0) != line_->first_key || block.key(block.size() - 1) != line_->last_key) {
+      Stop(Damaged("a malformed block", offset_).value());
+    } else {
+      block_ = *std::move(decoded);
     }
   }
   return block_.get();

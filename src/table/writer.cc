@@ -12,21 +12,26 @@ namespace neap::table {
 namespace {
 
 // A lookup that misses the cache reads a whole index page, and a compaction a whole section.
-constexpr std::size_t kSectionBlocks = 32;
+constexpr std::size_t kPlainSectionBlocks = 32;
 constexpr std::size_t kSectionBytes = 256 * kKiB;
 // Long keys make longer sections, so that the root stays about this much smaller than the file.
 constexpr std::size_t kRootRatio = 64;
+// They make longer blocks too, for the sake of the index pages.
+constexpr std::size_t kKeysInSmallBlock = 32;
 
 }  // namespace
 
-Writer::Writer(Style style, std::size_t block_bytes)
-    : block_bytes_(block_bytes), block_(std::move(style)) {
+Writer::Writer(Style style, std::size_t block_bytes, Format format)
+    : small_blocks_(format >= Format::kV6),
+      most_block_bytes_(block_bytes),
+      block_bytes_(small_blocks_ ? std::min(block_bytes, 2 * kSmallBlockBytes) : block_bytes),
+      block_(std::move(style)) {
   NEAP_CHECK(block_bytes > 0 && block_bytes <= kBlockBytes);
   Write(kMagic);
 }
 
-Writer::Writer(Compression compression, std::size_t block_bytes)
-    : Writer(Style{compression}, block_bytes) {
+Writer::Writer(Compression compression, std::size_t block_bytes, Format format)
+    : Writer(Style{compression}, block_bytes, format) {
   choosing_ = true;
 }
 
@@ -45,8 +50,12 @@ void Writer::ChooseStyleByBlock() {
 }
 
 std::size_t Writer::Copy(const Block& block, std::size_t from, std::size_t to, files::Place place) {
+  // A block that is far too large is cut into ones of the usual size, which have room to grow.
+  const std::size_t whole = BlockBuilder::Weight(block.totals(0, block.size()), block.size());
+  const bool cut_up = small_blocks_ && whole > block_bytes_ * 7 / 4;
   const auto fits = [&](std::size_t end) {
-    return Fits(BlockBuilder::Weight(block.totals(from, end), end - from));
+    const std::size_t weight = BlockBuilder::Weight(block.totals(from, end), end - from);
+    return cut_up ? block_.weight() + weight <= block_bytes_ : Fits(weight);
   };
   if (!fits(from + 1)) EndBlock();
   if (!fits(to)) {
@@ -71,8 +80,19 @@ bool Writer::ShouldJoin(std::size_t weight) const {
 
 void Writer::EndBlock() {
   if (block_.empty()) return;
-  MakeWayFor(block_.weight());
-  AddLine(block_.Seal(out_));
+  const std::size_t weight = block_.weight();
+  MakeWayFor(weight);
+  const Child line = block_.Seal(out_);
+  AddLine(line);
+  if (small_blocks_ && weight <= 2 * kBlockBytes) ResizeBlocks(weight, line.extent.size_bytes);
+}
+
+void Writer::ResizeBlocks(std::size_t weight, std::size_t stored_bytes) {
+  recent_weight_ += weight - (recent_weight_ / 4);
+  recent_stored_bytes_ += stored_bytes - (recent_stored_bytes_ / 4);
+  const std::size_t wanted = std::max(kSmallBlockBytes, kKeysInSmallBlock * last_key_.size());
+  block_bytes_ =
+      std::min(std::max(wanted, wanted * recent_weight_ / recent_stored_bytes_), most_block_bytes_);
 }
 
 void Writer::MakeWayFor(std::size_t block_bytes) {
@@ -100,17 +120,18 @@ void Writer::AddLine(Child line) {
         std::min(*line.first_expiry, counts_.first_expiry.value_or(Expiry::max()));
   }
   section_block_bytes_ += line.extent.size_bytes;
-  Encoder(section_index_).Put(line);
+  small_blocks_ ? terse_lines_.Add(line) : Encoder(plain_lines_).Put(line);
 
-  if (section_blocks_ == kSectionBlocks || section_block_bytes_ >= LeastSectionBytes()) {
+  if (section_blocks_ == (small_blocks_ ? kMaxSectionBlocks : kPlainSectionBlocks) ||
+      section_block_bytes_ >= LeastSectionBytes()) {
     EndSection();
   }
 }
 
 void Writer::EndSection() {
   if (section_blocks_ == 0) return;
-  Encoder(root_).Put(Child{section_first_key_, last_key_, Write(section_index_)});
-  section_index_.clear();
+  const std::string page = small_blocks_ ? terse_lines_.Take() : std::exchange(plain_lines_, {});
+  Encoder(root_).Put(Child{section_first_key_, last_key_, Write(page)});
   section_blocks_ = 0;
   section_block_bytes_ = 0;
 }
@@ -121,6 +142,7 @@ Counts Writer::Finish(const RangeSet& deleted, const SymbolSet& borrowed) {
   counts_.deleted_ranges = deleted.ranges().size();
   const Style& style = block_.style();
   Trailer trailer{style.compression, counts_, first_key_, last_key_, Write(root_), style.layout};
+  trailer.small_blocks = small_blocks_ && counts_.entries > 0;
   if (style.symbols) {
     const SymbolSet used = borrowed + block_.spelt().FoundAmong(style.symbols->all());
     trailer.symbols = style.symbols->Texts(used);

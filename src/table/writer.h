@@ -9,9 +9,11 @@
 #include <string_view>
 #include <vector>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "table/block_builder.h"
 #include "table/entry.h"
+#include "table/lines.h"
 #include "table/piece.h"
 #include "table/summary.h"
 
@@ -19,10 +21,13 @@ namespace neap::table {
 
 class Writer {
  public:
-  // `block_bytes` is at most kBlockBytes.
-  explicit Writer(Style style, std::size_t block_bytes = kBlockBytes);
+  // `block_bytes` is at most kBlockBytes. From format 6 a block holds less, if that is enough to
+  // fill kSmallBlockBytes of the file.
+  explicit Writer(Style style, std::size_t block_bytes = kBlockBytes,
+                  Format format = kOldestLiveFormat);
   // It chooses a style by the first block.
-  explicit Writer(Compression compression, std::size_t block_bytes = kBlockBytes);
+  explicit Writer(Compression compression, std::size_t block_bytes = kBlockBytes,
+                  Format format = kOldestLiveFormat);
 
   // Keys must increase, and keys and values be within their limits.
   void Add(const Entry& entry);
@@ -66,6 +71,8 @@ class Writer {
     return block_.weight() + weight <= block_bytes_ * 3 / 2;
   }
   void ChooseStyleByBlock();
+  // By how well the last few were compressed.
+  void ResizeBlocks(std::size_t weight, std::size_t stored_bytes);
   // For the block that was written last, whatever the line says of its offset.
   void AddLine(Child line);
   // Ends the section if the next block is large.
@@ -75,7 +82,12 @@ class Writer {
   // For all that is not a block.
   Extent Write(std::string_view bytes);
 
+  bool small_blocks_;
+  std::size_t most_block_bytes_;
   std::size_t block_bytes_;
+  // Of the blocks that it has sealed, with the older ones fading.
+  std::size_t recent_weight_ = 0;
+  std::size_t recent_stored_bytes_ = 0;
   bool choosing_ = false;
   BlockBuilder block_;
   files::PatchBuilder out_;
@@ -83,7 +95,8 @@ class Writer {
   std::uint64_t taken_bytes_ = 0;
 
   // A section is some blocks, then their index page.
-  std::string section_index_;
+  std::string plain_lines_;
+  TerseLinesWriter terse_lines_;
   std::string section_first_key_;
   std::size_t section_blocks_ = 0;
   std::size_t section_block_bytes_ = 0;

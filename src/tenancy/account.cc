@@ -77,6 +77,13 @@ bool Claim::TryResize(std::size_t bytes) {
 Task<Result<>> Claim::AwaitResize(std::size_t bytes) {
   if (TryResize(bytes)) co_return {};
   if (!account_) co_return Refusal(bytes);
+  // No wait would help a transaction that does not fit on an idle host.
+  if (const std::size_t most = FairShare(account_->treasury_->capacity_bytes, 0, 0);
+      use_ == Use::kWork && bytes > most) {
+    account_->NoteRefusal(Want::kMemory);
+    co_return Fail(ErrorKind::kInvalid,
+                   "it needs too much memory: the limit on this host is {} MiB", most / kMiB);
+  }
   Rare<"tenancy: a claim waits for memory">();
   Account& account = *account_;
   Account::Kind& kind = account.kind(use_);

@@ -14,6 +14,9 @@ class Tab final : public Meter {
  public:
   explicit Tab(std::shared_ptr<Share> share)
       : share_(std::move(share)), claim_(Use::kWork, share_->account), pace_(share_->line) {}
+  ~Tab() override {
+    if (partition_) share_->partitions_work_ns[*partition_] += pace_.spent();
+  }
 
   bool Take(std::size_t bytes) override;
   void Give(std::size_t bytes) override { used_bytes_ -= bytes; }
@@ -41,6 +44,7 @@ class Tab final : public Meter {
   [[nodiscard]] bool backlogged() const override;
   Task<> AwaitCommits() override;
 
+  void set_partition(DbId id) { partition_ = id; }
   [[nodiscard]] Account& account() const { return *share_->account; }
   // Since it last began.
   [[nodiscard]] const Usage& usage() const { return usage_; }
@@ -55,6 +59,7 @@ class Tab final : public Meter {
   [[nodiscard]] std::size_t most_uncommitted_bytes() const;
 
   std::shared_ptr<Share> share_;
+  std::optional<DbId> partition_;
   Claim claim_;
   std::size_t used_bytes_ = 0;
   std::size_t wanted_bytes_ = 0;  // When it was refused.

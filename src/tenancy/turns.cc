@@ -6,13 +6,18 @@
 namespace neap::tenancy {
 namespace {
 
-// A write that arrived during a slice is run, then logged, then sent to the backups.
+// A write that arrived during a slice is run, then logged, then sent to the followers.
 constexpr int kTurnsBetweenSlices = 3;
 
 // So however many neighbours write, a tenant with a line has a quarter of the time.
 constexpr int kRestPerWork = 3;
 // The process may have been held up by something else.
 constexpr Duration kLongestRest = 5ms;
+
+// Only small requests earn any, and it must cover their tenants' large values too.
+constexpr std::size_t kSlackPerWork = 8;
+// After a rest. A greedy tenant earns none, or two floods would lengthen each other's slices.
+constexpr Duration kGreedy = 20ms;
 
 // A tenant counts as active for this long after a request.
 constexpr Duration kActive = 1s;
@@ -46,25 +51,49 @@ void Turns::Line::Enter() {
 
 void Turns::Line::Charge(std::size_t cost) {
   spent_ += cost;
+  charged_ += cost;
   const bool shares = turns_.shared() || of_ == Of::kGuests;
-  if (resting_ || spent_ < (shares ? kSharedSlice : kLoneSlice)) return;
+  if (resting_) return;
+  if (turns_.shared() && of_ == Of::kTenant) TradeSlack(cost);
+  if (spent_ < (shares ? kSharedSlice : kLoneSlice)) return;
   resting_ = true;
   scope_.Spawn(Rest());
 }
 
+void Turns::Line::TradeSlack(std::size_t cost) {
+  std::size_t& slack = turns_.slack_;
+  const bool greedy = turns_.turn_began_ < greedy_until_;
+  if (!greedy) claim_ = std::min(claim_ + (turns_.earned_ - earned_before_), kMostSlack);
+  if (spent_ >= kSharedSlice) {
+    const std::size_t taken = std::min({slack, claim_, spent_ - kSharedSlice + 1});
+    slack -= taken;
+    claim_ -= taken;
+    spent_ -= taken;
+  } else if (!greedy) {
+    turns_.earned_ += kSlackPerWork * cost;
+    slack = std::min(slack + (kSlackPerWork * cost), kMostSlack);
+  }
+  earned_before_ = turns_.earned_;
+}
+
 Task<> Turns::Line::Rest() {
   io::Runtime& runtime = turns_.runtime_;
+  const Uptime began = runtime.Now();
+  const auto fair_rest = [this] {
+    return kRestPerWork * std::chrono::ceil<Duration>(std::chrono::nanoseconds(spent_));
+  };
   co_await io::Yield(runtime);
   if (turns_.shared()) {
     for (int turn = 1; turn < kTurnsBetweenSlices; ++turn) co_await io::Yield(runtime);
-    const auto work = std::chrono::ceil<Duration>(std::chrono::nanoseconds(spent_));
-    const Uptime deadline = runtime.Now() + std::min(kRestPerWork * work, kLongestRest);
+    const Uptime deadline = runtime.Now() + std::min(fair_rest(), kLongestRest);
     while (turns_.rights_of_way_ > rights_of_way_ && runtime.Now() < deadline) {
       co_await io::WaitAtMost(runtime, deadline - runtime.Now(), turns_.way_cleared_);
     }
   }
+  claim_ = std::max(runtime.Now() - began - fair_rest(), Duration::zero()) / 1ns / 2;
   spent_ = 0;
   resting_ = false;
+  greedy_until_ = runtime.Now() + kGreedy;
   rested_.NotifyAll();
 }
 

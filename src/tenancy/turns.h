@@ -5,6 +5,10 @@
 // they are short, because a neighbour's request takes several turns of the loop, and between them
 // the neighbours' small writes are let finish. Otherwise the loop does not idle while there is a
 // line.
+//
+// Where the neighbours are busy themselves, a tenant could not keep up on slices so short. So their
+// work earns slack, by which a slice may overrun. A tenant that has had to rest may take it only to
+// make up for a rest that was too long, so a flood gains nothing from a quiet neighbour.
 #pragma once
 
 #include <cstddef>
@@ -20,6 +24,8 @@ class Turns {
  public:
   static constexpr std::size_t kSharedSlice = 96 * kOperationCost;
   static constexpr std::size_t kLoneSlice = 1024 * kOperationCost;
+  // Enough for the largest write that goes to the disks in one part.
+  static constexpr std::size_t kMostSlack = 2 * kLoneSlice;
 
   // One tenant's.
   class Line {
@@ -41,19 +47,26 @@ class Turns {
 
     // Its slice is used up.
     [[nodiscard]] bool resting() const { return resting_; }
+    // Ever.
+    [[nodiscard]] std::uint64_t charged() const { return charged_; }
     [[nodiscard]] Turns& turns() const { return turns_; }
 
    private:
     friend class Turns;
 
     void Enter();
+    void TradeSlack(std::size_t cost);
     Task<> Rest();
 
     Turns& turns_;
     Of of_;
     std::uint64_t turn_ = 0;
-    std::size_t spent_ = 0;  // In that turn.
+    std::size_t spent_ = 0;  // In that turn, apart from slack.
+    std::uint64_t charged_ = 0;
     bool resting_ = false;
+    Uptime greedy_until_{};
+    std::size_t claim_ = 0;  // To the slack. Its own work adds nothing to that.
+    std::uint64_t earned_before_ = 0;
     std::size_t rights_of_way_ = 0;
     Semaphore queue_{1};
     Signal rested_;
@@ -93,6 +106,8 @@ class Turns {
 
   const Line* last_ = nullptr;  // Only compared.
   Uptime shared_until_{};
+  std::size_t slack_ = 0;
+  std::uint64_t earned_ = 0;  // Ever.
   std::size_t rights_of_way_ = 0;
   Signal way_cleared_;
 };

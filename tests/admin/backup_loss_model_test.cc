@@ -136,7 +136,7 @@ class BackupLossModel : public testing::TestWithParam<std::uint64_t> {
     rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk(1), "another", agree));
     const BackupIndex earlier = rig.Must(folder.ReadIndex()).value();
     const BackupIndex later = rig.Must(scratch.ReadIndex()).value();
-    for (const FileInfo& file : engine::Files(earlier.image.manifest)) {
+    for (const FileInfo& file : earlier.Files()) {
       rig.Must(scratch.Add(file, [&](std::uint64_t at) { return folder.Read(file.id, at, kMiB); }));
     }
     return rig.Must(MeasureLoss(rig.admin(), scratch, earlier, later));

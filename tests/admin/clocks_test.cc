@@ -385,7 +385,7 @@ TEST_F(OneWrongClock, MayHaveMadeABackupFromBeforeFormat3) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   BackupFolder folder(rig.desk().disk());
   BackupIndex index = rig.Must(folder.ReadIndex()).value();
-  index.format = Format::kV2;
+  index.partitions.front().format = Format::kV2;
   rig.Must(folder.Commit(index));
   rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), {}));
   EXPECT_EQ(rig.Show("back").PurgedThrough(), purge::kUnknown);

@@ -3,7 +3,7 @@
 #include "admin/verify.h"
 #include "catalog/layout.h"
 #include "catalog/password.h"
-#include "host/images.h"
+#include "host/copies/images.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {

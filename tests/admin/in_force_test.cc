@@ -35,7 +35,7 @@ TEST_F(InForce, AChangeThatThePrimaryHasNotHeardOfFailsAndNamesIt) {
   EXPECT_EQ(rig_.Do(0, {"TTL", "k"}), "100");
 }
 
-TEST_F(InForce, AChangeWaitsForAFailoverButNotForABackup) {
+TEST_F(InForce, AChangeWaitsForAFailoverButNotForAFollower) {
   rig_.machine(0).runtime().Pause();
   ASSERT_TRUE(Set({.max_ttl = 100s}));
   ASSERT_EQ(rig_.Do(1, {"SET", "k", "v"}), "OK");

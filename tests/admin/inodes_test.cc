@@ -7,7 +7,7 @@ namespace neap::admin {
 namespace {
 
 // It is back, and looks sound, before the catalog has answered.
-TEST(Inodes, ABackupThatCouldNotStoreAFileIsNotAdmittedAgainAtOnce) {
+TEST(Inodes, AFollowerThatCouldNotStoreAFileIsNotAdmittedAgainAtOnce) {
   Rig rig;
   rig.Fill(0, 20, "value");
   rig.machine(0).consensus().conditions().latency = {10ms, 20ms};

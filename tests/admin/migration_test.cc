@@ -8,7 +8,7 @@
 #include "admin/upgrade.h"
 #include "catalog/layout.h"
 #include "catalog/old_format.h"
-#include "host/label.h"
+#include "host/custody/label.h"
 #include "purge/former_folders.h"
 #include "tests/admin/rig.h"
 

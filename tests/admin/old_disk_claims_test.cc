@@ -1,4 +1,4 @@
-// What `purged_through` and `last_proved` say of a backup that dies, and of one whose disk goes
+// What `purged_through` and `last_proved` say of a follower that dies, and of one whose disk goes
 // back in time.
 #include <gmock/gmock.h>
 
@@ -246,7 +246,7 @@ TEST_P(OldDiskClaims, AHostThatWasRemovedCountsAgainFromTheMomentThatItIsReady) 
   }
 }
 
-TEST_P(OldDiskClaims, ABackupThatOnlyDiesOrRestartsTakesNoClaimBack) {
+TEST_P(OldDiskClaims, AFollowerThatOnlyDiesOrRestartsTakesNoClaimBack) {
   const Instant claimed = Claimed();
   ASSERT_GT(claimed, deleted);
   rig.machine(2).LosePower();

@@ -225,7 +225,7 @@ TEST_F(OldExpiries, SoIsOneThatVersion04TookForItsOwnFormat) {
   Finish(Say(ExpiryOwner::kFamily));
   BackupFolder folder(rig.desk().disk());
   BackupIndex index = rig.Must(folder.ReadIndex()).value();
-  index.format = Format::kV4;
+  index.partitions.front().format = Format::kV4;
   rig.Must(folder.Commit(index));
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
 }
@@ -292,12 +292,12 @@ TEST_F(OldExpiries, OneByVersion03MustBeRunAgain) {
   rig.Must(rig.admin().catalog().Create({.id = DbId{2},
                                          .version = 1,  // So that it gets no field of format 4.
                                          .name = "back",
-                                         .settings = index.settings,
-                                         .passwords = index.passwords,
+                                         .settings = index.first().settings,
+                                         .passwords = index.first().passwords,
                                          .origin = catalog::Origin{},
                                          .wanted = rig.Record().wanted}));
   world.RunFor(1s);
-  EXPECT_THAT(Refusal(rig.admin().Call("host-0", host::Import{DbId{2}, index.image})),
+  EXPECT_THAT(Refusal(rig.admin().Call("host-0", host::Import{DbId{2}, index.first().image})),
               HasSubstr("run this again"));
   EXPECT_FALSE(rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily))).copy.existed);
   rig.Use("back");

@@ -65,7 +65,7 @@ TEST_F(PurgeClaims, ARequestThatWasHeldUpDoesNotUndoALaterOne) {
   EXPECT_EQ(rig.Record().settings.purge_before, later);
 }
 
-TEST_F(PurgeClaims, ABackupThatGoesBackIsNotCoveredByTheOldClaimAndScoursItself) {
+TEST_F(PurgeClaims, AFollowerThatGoesBackIsNotCoveredByTheOldClaimAndScoursItself) {
   Plant();
   const std::size_t backup = ABackup();
   const sim::Disk::Image snapshot = rig.machine(backup).disk().TakeImage();

@@ -4,7 +4,7 @@
 namespace neap::admin {
 namespace {
 
-// The backups fetch a merge's output before the primary learns that a rewrite took its inputs.
+// The followers fetch a merge's output before the primary learns that a rewrite took its inputs.
 TEST(Purge, DoesNotWaitForTheOutputOfAMergeThatItOvertook) {
   const auto& overtaken = rare_count<"engine: merge overtaken">;
   const std::uint64_t before = overtaken;

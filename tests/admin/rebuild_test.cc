@@ -623,6 +623,23 @@ TEST_F(RebuildTest, SettingsOutlastAPowerLossJustAfterTheyWereChanged) {
   EXPECT_TRUE(Operator().directory().settings().pool_paused);
 }
 
+TEST_F(RebuildTest, SettingsArePutBackThoughTheHostsReturnOnlyOnceItHasBegun) {
+  SetReplicas(5);
+  for (Duration away = 500ms; away < 8s; away += 1s) {
+    world.RunFor(10s);
+    LoseTheCatalog();
+    admin::Cluster& cluster = Operator();
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().Pause();
+    world.timeline().After(away, [this] {
+      for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().Resume();
+    });
+    const bool done = world.Run(RebuildCatalog(cluster, false)).has_value();
+    world.RunFor(10s);
+    if (!done) Rebuild();
+    ASSERT_EQ(Operator().directory().settings().replicas, 5) << away / 1ms;
+  }
+}
+
 // Bug 11.13: the rebuild had put back the default `replace_after`, of ten minutes.
 TEST_F(RebuildTest, AHostThatIsCutOffAfterwardsIsReplacedAsSoonAsWasSet) {
   rig.Must(Operator().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {

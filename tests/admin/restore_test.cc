@@ -146,5 +146,15 @@ TEST_F(RestoreBesideABadDisk, ThatTakesNoFiles) {
   }
 }
 
+TEST_F(RestoreBesideABadDisk, WhoseFolderOfFilesHasVanishedUnnoticed) {
+  for (const char* name : {"r1", "r2", "r3"}) {
+    rig.machine(1).disk().RemoveAll("files");
+    const Result<Restored> restored = RestoreAs(name);
+    ASSERT_TRUE(restored) << restored.error().message;
+    rig.Use(name);
+    rig.ExpectFilled(0, Rig::kKeys, "first");
+  }
+}
+
 }  // namespace
 }  // namespace neap::admin

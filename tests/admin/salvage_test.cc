@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/verify.h"
-#include "host/files_folder.h"
+#include "host/custody/files_folder.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {

@@ -145,6 +145,24 @@ TEST_P(SalvagedCollections, AreWholeAfterBlocksAreGivenUp) {
   EXPECT_LT(Count("list"), kMembers);
 }
 
+TEST_P(SalvagedCollections, CountTheirExpiringFieldsAgain) {
+  ASSERT_EQ(rig_.Do(0, {"EVAL", R"(
+    for i, name in ipairs(redis.call('HKEYS', 'hash')) do
+      redis.call('HEXPIRE', 'hash', 100 + i % 200, 'FIELDS', 1, name)
+    end
+    return 1)",
+                        "0"}),
+            "1");
+  Lose([&](std::string_view) { return rig_.world().random().Chance(0.4); });
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", {}));
+  const int left = Count("hash");
+  EXPECT_NEAR(left, 0.6 * kMembers, 0.1 * kMembers);
+  rig_.world().RunFor(200s);
+  EXPECT_NEAR(Count("hash"), 0.5 * left, 0.2 * left);
+  rig_.world().RunFor(100s);
+  EXPECT_EQ(rig_.Do(0, {"EXISTS", "hash"}), "0");
+}
+
 TEST_P(SalvagedCollections, AreWholeWhateverIsLostAndLeaveNothingBehind) {
   const double share = std::array{0.02, 0.2, 0.6, 0.97}[GetParam() % 4];
   Lose([&](std::string_view) { return rig_.world().random().Chance(share); });
@@ -256,8 +274,9 @@ class UnfinishedSalvage : public SalvagedCollections {
       if (!rig_.Do(0, {"ZREM", "zset", Member(i)}).starts_with('-')) removed.push_back(i);
     }
     Finish();
-    return static_cast<int>(std::ranges::count_if(
-        removed, [this](int i) { return rig_.Do(0, {"ZSCORE", "zset", Member(i)}) != "(nil)"; }));
+    return static_cast<int>(std::ranges::count_if(removed, [this](int i) {
+      return rig_.Do(0, {"ZSCORE", "zset", Member(i)}) != "(nil)";
+    }));
   }
 
   // As a salvage leaves the stream once it has mended its pages, and before it mends its groups.

@@ -1,7 +1,7 @@
 // A backup's files are lent to it only until they are due to be purged, and yet it finishes.
 #include <gmock/gmock.h>
 
-#include "host/images.h"
+#include "host/copies/images.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {

@@ -1,7 +1,7 @@
 // A purge names the folders that once held its database, unless their hosts have just read them.
 #include "admin/sight.h"
 #include "catalog/layout.h"
-#include "host/files_folder.h"
+#include "host/custody/files_folder.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {

@@ -66,5 +66,14 @@ TEST_F(PasswordTest, TheOldOneWorksOnlyDuringTheOverlap) {
   EXPECT_TRUE(Accepts("third"));
 }
 
+TEST(GeneratedPassword, ComesFromTheSeedInASimulation) {
+  const auto generate = [](std::uint64_t seed) {
+    const sim::World world(seed);
+    return GeneratePassword();
+  };
+  EXPECT_EQ(generate(1), generate(1));
+  EXPECT_NE(generate(1), generate(2));
+}
+
 }  // namespace
 }  // namespace neap::catalog

@@ -244,6 +244,30 @@ TEST_F(ControllerTest, NorDoesBalancingKeepGivingItEmptyOnes) {
   }
 }
 
+TEST_F(ControllerTest, TheHalvesOfASplitGoApartAsSoonAsItHasEnded) {
+  AddHosts(6);
+  const std::vector<NodeName> on{"h0", "h1", "h2"};
+  for (const std::uint32_t number : {0, 1}) {
+    const catalog::Partition partition{.first = DbId{1},
+                                       .number = number,
+                                       .parent = number == 1 ? std::optional(0U) : std::nullopt};
+    ASSERT_TRUE(world.Run(catalog.Create({.id = DbId{1 + number},
+                                          .version = 1,
+                                          .name = number == 0 ? "big" : "big:1",
+                                          .wanted = on,
+                                          .config = {1, on.front(), on},
+                                          .partition = partition})));
+  }
+  RunWithReplicasFollowing(30s);
+  EXPECT_THAT(Databases(), testing::Each(testing::Field(&Database::wanted, on)));
+  ASSERT_TRUE(world.Run(catalog.Update(DbId{2}, [](Database& child) {
+    child.partition = {DbId{1}, 1};
+    return Result<>();
+  })));
+  RunWithReplicasFollowing(10s);
+  for (const sim::Machine* host : hosts) EXPECT_EQ(WantedOn(host->name()), 1);
+}
+
 TEST_F(ControllerTest, OutagesOfTheCatalogForAllChangeNothing) {
   AddHosts(7);
   const auto revision = world.consensus().revision();
@@ -284,6 +308,17 @@ TEST_F(ControllerTest, ADrainGoesAFewAtATimeAndOutlivesItsController) {
   AddHosts(1);
   EXPECT_EQ(WantedOn("h3"), 4);
   hosts[0]->Kill();
+  RunWithReplicasFollowing(1min);
+  EXPECT_EQ(WantedOn("h2"), 0);
+}
+
+TEST_F(ControllerTest, ADrainGoesAsFastAsItsCopiesDo) {
+  bytes_each = 100 * kGiB;
+  AddDatabases(20, {"h2", "h1", "h0"});
+  AddHosts(3);
+  RunWithReplicasFollowing(1min);
+  ASSERT_TRUE(world.Run(catalog.SetDraining("h2", true)));
+  AddHosts(1);
   RunWithReplicasFollowing(1min);
   EXPECT_EQ(WantedOn("h2"), 0);
 }

@@ -1,8 +1,10 @@
 #include "control/placement.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <ctime>
 #include <numbers>
 
 namespace neap::control {
@@ -33,11 +35,12 @@ class PlacementTest : public testing::Test {
              .pinned = pinned});
   }
 
-  void GiveLogNormalSizes(double sigma) {
+  void GiveLogNormalSizes(double sigma, double median = kGiB, double most = 1e18) {
     for (const auto& [id, database] : map.databases()) {
       const double normal = std::sqrt(-2 * std::log(1 - random.Fraction())) *
                             std::cos(2 * std::numbers::pi * random.Fraction());
-      const auto bytes = static_cast<std::uint64_t>(kGiB * std::exp(sigma * normal));
+      const auto bytes =
+          static_cast<std::uint64_t>(std::min(median * std::exp(sigma * normal), most));
       map.SetUsage(map.hosts()[database.wanted[0]].name, {.replicas = {{id, bytes}}});
     }
   }
@@ -79,7 +82,7 @@ class PlacementTest : public testing::Test {
     return most;
   }
 
-  [[nodiscard]] std::size_t CountSharing(std::uint32_t FleetMap::Host::* label) const {
+  [[nodiscard]] std::size_t CountSharing(std::uint32_t FleetMap::Host::*label) const {
     return std::ranges::count_if(map.databases(), [&](const auto& entry) {
       std::set<std::uint32_t> labels;
       for (const HostIndex host : entry.second.wanted) labels.insert(map.hosts()[host].*label);
@@ -100,6 +103,38 @@ TEST_F(PlacementTest, HarborIsEvenAcrossZonesWithFewPeers) {
   EXPECT_LE(MostPeers(), kMostPeers);
   EXPECT_THAT(Spread(Replicas), Within(0.1));
   EXPECT_THAT(Spread(&FleetMap::Host::primaries), Within(0.15));
+}
+
+// journal/repair.md works out the time from the properties that this records.
+TEST_F(PlacementTest, ALostHostOfTenTerabytesIsRebuiltByDozensAtOnce) {
+  constexpr std::uint64_t kLargest = 256 * kGiB;
+  AddHosts(1200, 3, 1);
+  AddDatabases(24'000);
+  GiveLogNormalSizes(1, 150 * kGiB, kLargest);
+  for (HostIndex lost = 0; lost < 10; ++lost) {
+    map.SetUp(map.hosts()[lost].name, false);
+    const std::uint64_t lost_bytes = map.hosts()[lost].bytes;
+    Arrivals received;
+    Arrivals sent;
+    for (const DbId id : std::set(map.hosts()[lost].databases)) {
+      const HostList hosts = PlaceWithout(map, id, lost, received).value();
+      const std::uint64_t bytes = map.databases().at(id).bytes;
+      received[hosts.back()] += bytes;
+      for (const HostIndex source : {hosts[0], hosts[1]}) sent[source] += bytes / 2;
+      Put(id, hosts);
+    }
+    const auto most = [](const Arrivals& bytes) {
+      return std::ranges::max(bytes, {}, &Arrivals::value_type::second).second;
+    };
+    EXPECT_GE(received.size(), 45);
+    EXPECT_LE(most(received), kLargest + (32 * kGiB));
+    RecordProperty(
+        map.hosts()[lost].name,
+        fmt::format("{} GiB; {} receive up to {} GiB; {} send up to {} GiB", lost_bytes / kGiB,
+                    received.size(), most(received) / kGiB, sent.size(), most(sent) / kGiB));
+  }
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  EXPECT_LE(MostPeers(), 2 * kUsualPeers);
 }
 
 TEST_F(PlacementTest, NeverGivesFewerCopiesThanAsked) {
@@ -184,6 +219,77 @@ TEST_F(PlacementTest, APurgeFigureIsForgottenWhenAHostThatReportedItIsReplaced) 
   record.holders = {{"host-0"}, {"host-1"}, {"host-2"}, {"host-3"}};
   map.Set(record);
   EXPECT_EQ(map.databases().at(kId).purged_through, Instant{});
+}
+
+TEST_F(PlacementTest, PartitionsSpreadOverAllHostsThoughSomeAreEmptier) {
+  constexpr DbId kWhole{1};
+  AddHosts(9, 3);
+  AddDatabases(300);
+  AddHosts(3, 3);
+  for (std::uint32_t number = 0; number < 24; ++number) {
+    map.Set({.id = DbId{1 + number},
+             .wanted = map.Names(PlaceNew(map, 3, random, kWhole).value()),
+             .partition = catalog::Partition{kWhole, number}});
+  }
+  for (const auto& host : map.hosts()) EXPECT_EQ(host.SiblingsOf(kWhole).primaries, 2);
+
+  AddHosts(6, 3);
+  BalanceToTheEnd();
+  for (const auto& host : map.hosts()) {
+    EXPECT_EQ(host.SiblingsOf(kWhole).replicas, 4);
+    EXPECT_THAT(host.SiblingsOf(kWhole).primaries, testing::AnyOf(1, 2));
+  }
+}
+
+TEST_F(PlacementTest, PartitionsThatWereSplitOnThreeHostsEndWithAHostEach) {
+  constexpr DbId kWhole{1};
+  AddHosts(12, 3);
+  AddDatabases(60);
+  Put(kWhole, {0, 1, 2});
+  for (std::uint32_t number = 0; number < 12; ++number) {
+    map.Set({.id = DbId{1 + number},
+             .wanted = map.Names({0, 1, 2}),
+             .partition = catalog::Partition{kWhole, number}});
+  }
+  EXPECT_EQ(map.hosts()[0].SiblingsOf(kWhole).primaries, 12);
+  BalanceToTheEnd();
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  for (const auto& host : map.hosts()) {
+    EXPECT_EQ(host.SiblingsOf(kWhole).replicas, 3);
+    EXPECT_EQ(host.SiblingsOf(kWhole).primaries, 1);
+  }
+}
+
+TEST_F(PlacementTest, ALargeFleetTriesFewHostsForEachDatabaseAndStillFillsAddedOnes) {
+  AddHosts(300, 3);
+  AddDatabases(30'000);
+  GiveLogNormalSizes(1.5);
+  AddHosts(30, 3);
+  EXPECT_LE(HostsToTry(map, map.databases().begin()->second), 80);
+  BalanceToTheEnd();
+  EXPECT_THAT(Spread(Replicas), Within(0.2));
+  EXPECT_THAT(Spread(&FleetMap::Host::primaries), Within(0.2));
+  EXPECT_EQ(CountSharing(&FleetMap::Host::zone), 0);
+  EXPECT_LE(MostPeers(), kMostPeers);
+}
+
+// With NEAP_PLACEMENT_HOSTS=1200 it takes a minute, and gives the figures in journal/by-load.md.
+TEST_F(PlacementTest, ASettledFleetsRoundMovesNothingAndTakesUnderASecond) {
+  const char* const wanted = std::getenv("NEAP_PLACEMENT_HOSTS");  // NOLINT(concurrency-mt-unsafe)
+  const std::size_t hosts = wanted == nullptr ? 30 : std::stoul(wanted);
+  AddHosts(hosts, 3);
+  AddDatabases(250 * hosts);
+  GiveLogNormalSizes(1.5);
+  for (const std::size_t added : {std::size_t{0}, hosts / 10}) {
+    AddHosts(added, 3);
+    const std::size_t copied = BalanceToTheEnd();
+    const std::clock_t began = std::clock();
+    EXPECT_EQ(BalanceToTheEnd(), 0);
+    const double took_s = static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+    EXPECT_LT(took_s, 1);
+    fmt::print("{} hosts: {:.2f} s; {} copied; replicas {}; bytes {}\n", nodes.size(), took_s,
+               copied, Spread(Replicas), Spread(&FleetMap::Host::bytes));
+  }
 }
 
 }  // namespace

@@ -84,17 +84,28 @@ def port():
         yield first
 
 
-@pytest.fixture
-def redis_server(port, tmp_path):
-    """The address of a real Redis, with three databases and Neap's limit on values."""
-    command = ["redis-server", "--port", str(port), "--bind", "127.0.0.1", "--save", "",
-               "--databases", "3", "--proto-max-bulk-len", "16mb"]
+def serve_with(program, port, tmp_path):
+    command = [program, "--port", str(port), "--bind", "127.0.0.1", "--save", "",
+               "--databases", "3", "--proto-max-bulk-len", "16mb", "--enable-debug-command", "yes"]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as server:
         try:
             assert any("Ready to accept connections" in line for line in server.stdout)
             yield f"127.0.0.1:{port}"
         finally:
             server.kill()
+
+
+@pytest.fixture
+def redis_server(port, tmp_path):
+    """The address of a real Redis, with three databases and Neap's limit on values."""
+    yield from serve_with("redis-server", port, tmp_path)
+
+
+@pytest.fixture
+def valkey_server(port, tmp_path):
+    if not shutil.which("valkey-server"):
+        pytest.skip("Valkey is not installed: see packaging/install-servers")
+    yield from serve_with("valkey-server", port, tmp_path)
 
 
 @pytest.fixture(scope="session")

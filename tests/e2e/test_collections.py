@@ -182,4 +182,5 @@ def test_a_union_of_any_size_is_answered_or_refused_for_good(cluster):
         assert loop_seconds(pid) - before < 3.5, "it had the processor for all of its time"
     else:
         assert answer == 1_400_000 or answer.startswith(
-            (b"ERR it is too much work", b"ERR it needs more than", b"ERR outcome unknown"))
+            (b"ERR it is too much work", b"ERR it needs more than", b"ERR outcome unknown",
+             b"ERR too many members for one command"))

@@ -16,7 +16,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from harness import PASSWORD, refusal
-from tenants import fill, in_background
+from tenants import fill, in_background, live_writes
 from tools.local_cluster import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -284,3 +284,12 @@ def test_the_charts_keep_a_missed_deadline_and_show_their_newest_bar(start_clust
                 const chart = Chart.getChart(arguments[0]);
                 const [before, newest] = chart.data.datasets[0].data.slice(-2);
                 return newest.x + 0.49 * (newest.x - before.x) <= chart.scales.x.max;""", chart)
+
+
+def test_it_names_a_tenant_that_floods(cluster, port, browser):
+    quiet = cluster.create("quiet")
+    quiet.ping()
+    with live_writes(cluster.create("loud")), dashboard(cluster, port) as link:
+        browser.get(link)
+        wait_until(lambda: [row.split()[0] for row in text(browser, "top").splitlines()[1:]]
+                   == ["loud", "quiet"])

@@ -8,7 +8,7 @@ import pytest
 
 from harness import NEAP, PASSWORD, ROOT
 from tools.bench.harness import BenchmarkError
-from tools.drill.fleet import report
+from tools.drill.fleet import report, stages
 from tools.drill.fleet.plan import read_plan
 
 FLEET = Path(NEAP).with_name("neap-fleet")
@@ -55,6 +55,23 @@ def test_a_plan_with_a_misspelt_key_is_refused_by_name(tmp_path):
     (tmp_path / "plan.toml").write_text(shipped.read_text().replace("hosts =", "hots ="))
     with pytest.raises(BenchmarkError, match="hots"):
         read_plan(tmp_path / "plan.toml")
+
+
+def test_a_plan_with_a_bucket_must_name_its_endpoint(tmp_path):
+    shipped = (ROOT / "tools/drill/fleet/one-machine.toml").read_text()
+    (tmp_path / "plan.toml").write_text(shipped.replace("build/rehearsal/archive", "s3://b/f"))
+    with pytest.raises(BenchmarkError, match="archive_endpoint"):
+        read_plan(tmp_path / "plan.toml")
+
+
+def test_a_stage_counts_a_restarted_node_from_nothing():
+    def host(pid, cpu_s):
+        return {"pid": pid, "cpu_s": cpu_s, "heap_mib": 1, "sockets": 1}
+
+    before = {"counted": 0, "nodes": {"host-0": host(1, 50), "host-1": host(2, 50)}}
+    stage = {"began": 0, "ended": 9, "counted": 10,
+             "nodes": {"host-0": host(1, 51), "host-1": host(3, 3)}}
+    assert stages.costs(before, stage)["a host's cores"] == "0.200; 0.300"
 
 
 def test_the_smallest_pool_lets_an_urgent_job_go_first():

@@ -118,10 +118,19 @@ def test_the_forecast_comes_true(start_cluster):
     for number in range(4):
         store(cluster, f"tenant-{number}", 200 << number)
     store(cluster, "weekly", 100, "--interval", "7d")
-    forecast = cluster.json("forecast")
+
+    def file_bytes():
+        databases = cluster.json("status")["databases"]
+        return databases["bytes"] - databases["unflushed_bytes"]
+
+    def at_one_size():
+        """A rewrite between two commands can change a file's size by a few bytes."""
+        before, forecast = file_bytes(), cluster.json("forecast")
+        return (before, forecast) if file_bytes() == before else None
+
+    size, forecast = wait_until(at_one_size)
     assert forecast["interval_s"] == 15 and "in the next 15s" in cluster.run("forecast").stdout
-    databases = cluster.json("status")["databases"]
-    assert sum(forecast["phases"]) == databases["bytes"] - databases["unflushed_bytes"]
+    assert sum(forecast["phases"]) == size
 
     wait_until(lambda: time.time() > forecast["start"] + 17)
     happened = cluster.json("rewrites", "--since", forecast["start"])["demand"]

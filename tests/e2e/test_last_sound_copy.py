@@ -21,7 +21,7 @@ def spoil(cluster, host):
 
 
 @pytest.mark.release_only
-def test_a_backup_that_was_replaced_while_it_was_frozen(start_cluster):
+def test_a_follower_that_was_replaced_while_it_was_frozen(start_cluster):
     cluster = start_cluster("--hosts", 4, "--interval", "7d")
     data = fill(cluster.create("acme"), 1000)
     cluster.run("db", "purge", "acme", "--wait")

@@ -16,14 +16,17 @@ REFUSED = ["db create fresh", "db create fresh --from acme", "db clone acme twin
            "db purge acme", "db drop acme --yes", "db verify acme", "db salvage acme --yes",
            "db accept-loss acme --yes", "host drain host-1 --yes", "host remove host-2 --yes",
            "cluster set --replace-after 1h", "pool set --worker-rate 1MiB", "pool pause",
-           "pool resume"]
+           "pool resume", "db set acme --partitions 2 --yes", "db rewind acme --to 1s --yes",
+           "db import fresh --from {folder}/dump.rdb", "db export acme --to {folder}/again.rdb",
+           "archive set --keep 2d", "archive show",
+           "archive restore --all --from {folder}/archive --key-file {folder}/key"]
 REFUSED_UNTIL_ANY_REBUILD = ["host undrain host-1", "host remove worker-1 --yes",
                              "upgrade --finish"]
 # Each tells what the hosts know, or that the catalog is in trouble.
 TOLD = {"db list": "acme", "db show acme": "acme", "purges": "acme", "why acme": "acme",
         "host list": "host-2", "cluster show": "2h", "pool show": "64MiB/s",
         "status": "catalog rebuild", "doctor": "catalog rebuild", "forecast": "3d",
-        "rewrites": "rewrite", "upgrade": "format"}
+        "rewrites": "rewrite", "upgrade": "format", "usage": "REQUESTS", "top": "host-0"}
 OTHERS = ["catalog rebuild", "dashboard"]
 
 
@@ -57,6 +60,8 @@ def test_commands_are_refused_or_go_by_the_hosts(start_cluster, tmp_path, restar
     cluster = start_cluster("--interval", "3d")
     cluster.create("acme").set("k", "v")
     cluster.run("db", "backup", "acme", "--to", tmp_path / "backup")
+    cluster.run("db", "export", "acme", "--to", tmp_path / "dump.rdb")
+    (tmp_path / "key").write_text("5a" * 32 + "\n")
     cluster.run("cluster", "set", "--replace-after", "2h")
     # A change is confirmed once one host has it, and this is to be the one that stays.
     cluster.kill("host-1", "host-2")

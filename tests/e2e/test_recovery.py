@@ -19,16 +19,6 @@ def lose_catalog(cluster):
     shutil.rmtree(etcd["dir"])
 
 
-def test_the_fleet_can_be_seen_with_etcd_down(cluster):
-    cluster.create("acme")
-    cluster.kill(*cluster.names("etcd"))
-    status = cluster.json("status")
-    assert status["databases"]["serving"] == 1 and status["hosts"]["up"] == 3
-    assert "cannot read the catalog" in status["catalog"]
-    assert cluster.json("db", "show", "acme")["state"] == "serving"
-    assert "catalog" in refusal("db", "create", "more", "--cluster", cluster.file)
-
-
 def even_out_primaries(cluster):
     """Leaves no step for a round of balancing to take, and no database pinned."""
     while True:
@@ -41,6 +31,16 @@ def even_out_primaries(cluster):
         name, host = steps[0]
         cluster.run("db", "move", name, "--to", host)
         cluster.run("db", "set", name, "--unpin")
+
+
+def test_the_fleet_can_be_seen_with_etcd_down(cluster):
+    cluster.create("acme")
+    cluster.kill(*cluster.names("etcd"))
+    status = cluster.json("status")
+    assert status["databases"]["serving"] == 1 and status["hosts"]["up"] == 3
+    assert "cannot read the catalog" in status["catalog"]
+    assert cluster.json("db", "show", "acme")["state"] == "serving"
+    assert "catalog" in refusal("db", "create", "more", "--cluster", cluster.file)
 
 
 def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
@@ -62,9 +62,9 @@ def test_a_lost_catalog_is_rebuilt_under_writes(start_cluster):
     assert cluster.json("cluster", "show")["interval_s"] == 3 * 3600
 
     cluster.create("newcomer")
-    primary, backup, _ = cluster.json("db", "show", "acme")["replicas"]
+    primary, follower, _ = cluster.json("db", "show", "acme")["replicas"]
     cluster.kill(primary)
-    assert holds(cluster.redis("acme", backup), data)
+    assert holds(cluster.redis("acme", follower), data)
 
 
 def test_after_a_power_loss_that_took_the_catalog_everyone_is_told_the_truth(cluster):
@@ -275,6 +275,23 @@ def test_a_salvage_waits_for_a_folder_of_files_that_was_replaced(cluster, tmp_pa
     cluster.up()
     wait_until(lambda: cluster.run("db", "verify", "acme", check=False).returncode == 0)
     assert holds(cluster.redis("acme"), data) and not (folder / "files-was-replaced").exists()
+
+
+def test_a_last_copy_that_missed_a_split_gives_every_partition_its_keys(cluster):
+    data = fill(cluster.create("acme"), 100)
+    cluster.kill("host-2")
+    cluster.run("db", "set", "acme", "--partitions", 3, "--yes")
+    cluster.down()
+    for host in ("host-0", "host-1"):
+        shutil.rmtree(cluster.node(host)["dir"])
+    cluster.up()
+    wait_until(lambda: "neap db accept-loss acme" in cluster.run("status").stdout)
+    assert "older copy" in refusal("db", "accept-loss", "acme", "--cluster", cluster.file)
+
+    cluster.run("db", "accept-loss", "acme", "--yes")
+    wait_until(lambda: cluster.json("db", "show", "acme")["state"] == "serving")
+    client = cluster.redis("acme")
+    assert {key: client.get(key) for key in data} == data
 
 
 def test_folders_that_are_emptied_under_their_hosts_are_filled_again(cluster):

@@ -3,9 +3,11 @@
 import contextlib
 import shutil
 import subprocess
+import tomllib
 
 import pytest
 
+from forwarder import forwarding
 from harness import NEAP, ROOT, Cluster, neap, refusal
 from tools.local_cluster import wait_until
 
@@ -47,6 +49,32 @@ def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):
         wait_until(lambda: all_ready(cluster))
         assert Cluster(tmp_path / "machines/127.0.0.4").json("db", "list")[0]["name"] == "acme"
         assert cluster.redis("acme", "host-3").incr("count") == 2
+
+
+def test_nodes_listen_on_other_addresses_than_they_advertise(tmp_path, port):
+    init(tmp_path, port)
+    cluster = Cluster(tmp_path)
+    with contextlib.ExitStack() as nodes:
+        for config in tmp_path.glob("machines/*/*.toml"):
+            settings, flags = tomllib.loads(config.read_text()), []
+            for key in ("peer", "client", "http"):
+                if key in settings and not config.name.startswith("etcd"):
+                    inside = settings[key].replace("127.0.0.", "127.0.1.")
+                    nodes.enter_context(forwarding(settings[key], inside))
+                    flags += [f"--{key}-listen", inside]
+            nodes.enter_context(serving(config, *flags))
+        wait_until(lambda: all_ready(cluster))
+        client = cluster.create("acme")
+        assert client.incr("count") == 1
+        primary = cluster.json("db", "show", "acme")["primary"]
+        settings = tomllib.loads(next(tmp_path.glob(f"machines/*/{primary}.toml")).read_text())
+        named = client.execute_command("SENTINEL", "GET-MASTER-ADDR-BY-NAME", "acme")
+        assert b":".join(named).decode() == settings["client"]
+        assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+
+    config = tmp_path / "machines/127.0.0.1/host-0.toml"
+    assert "Set 'client_tls'" in refusal("serve", "host", "--config", config,
+                                         "--client-listen", f"0.0.0.0:{port}")
 
 
 def test_init_keeps_secrets_private_and_nodes_where_they_are(tmp_path, port):

@@ -68,8 +68,8 @@ def test_redis_py(shared_cluster):
         other.set("key:1", 1)
         guarded.multi()
         guarded.delete("key:1").execute()
-    with pytest.raises(redis.ResponseError, match="no HyperLogLog"):
-        client.pfadd("visitors", "a")
+    with pytest.raises(redis.ResponseError, match="no functions"):
+        client.fcall("greet", 0)
 
 
 def test_redis_py_follows_a_failover(cluster):

@@ -67,5 +67,74 @@ TEST_P(Overwrites, AreNotSlowedForTheSpaceThatAMassDeleteLeaves) {
 
 INSTANTIATE_TEST_SUITE_P(Slices, Overwrites, testing::Values(256 * kKiB, 4 * kMiB, 16 * kMiB));
 
+// A few slices, and a pool that reads four times as fast as the tenant writes.
+TEST(AFloodOfOverwrites, IsSteadyAndTakesUnderTwiceItsDataOfTheDisk) {
+  Rig rig({.memory = {.flush_bytes = kFlushBytes}});
+  Random& random = rig.world.random();
+  const Stored& db = rig.Create(
+      {.interval = 24h, .slice_bytes = 16 * kFlushBytes, .compression = Compression::kNone});
+  for (std::size_t worker = 0; worker < 2; ++worker) rig.StartWorker(worker, 4 * kFlushBytes);
+  std::vector<std::string> values;
+  for (std::uint64_t key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(
+        rig.world.Run(rig.Put(db, Key(key), values.emplace_back(Noise(random, kValueBytes)))));
+  }
+  rig.world.RunFor(5min);
+  const std::vector<Slice>& slices = db.manifest.families[0].slices;
+  ASSERT_LE(slices.size(), 4);
+
+  constexpr std::uint64_t kWriters = 4;
+  constexpr std::size_t kSeconds = 90;
+  std::vector<int> counts;
+  int count = 0;
+  const auto write = [&](std::uint64_t writer) -> Task<> {
+    for (; counts.size() < kSeconds; co_await io::Sleep(rig.host().runtime(), 29ms)) {
+      const std::uint64_t key = (random.Below(kKeys / kWriters) * kWriters) + writer;
+      values[key] = Noise(random, kValueBytes);
+      EXPECT_TRUE(co_await rig.Put(db, Key(key), values[key]));
+      ++count;
+    }
+  };
+  for (std::uint64_t writer = 0; writer < kWriters; ++writer) rig.host().Spawn(write(writer));
+  std::uint64_t most_bytes = 0;
+  for (int look = 1; counts.size() < kSeconds; ++look) {
+    rig.world.RunFor(100ms);
+    most_bytes = std::max(most_bytes, rig.host().disk().UsedBytes());
+    if (look % 10 == 0) counts.push_back(std::exchange(count, 0));
+  }
+  std::ranges::sort(counts);
+  EXPECT_GE(counts.front(), 0.7 * counts[kSeconds / 2]);
+  EXPECT_GE(counts[kSeconds / 2], 100);
+  EXPECT_LE(most_bytes, 2 * kLiveBytes);
+  EXPECT_GE(slices.size(), 16);
+
+  rig.world.RunFor(4 * 24h);
+  EXPECT_LE(slices.size(), 8);
+  for (std::uint64_t key = 0; key < kKeys; ++key)
+    EXPECT_EQ(rig.Get(db, Key(key)).value(), values[key]);
+}
+
+// By whether its keys come in order.
+class AFloodOfNewKeys : public testing::TestWithParam<bool> {};
+
+TEST_P(AFloodOfNewKeys, IsCutLongBeforeItFillsASlice) {
+  constexpr std::uint64_t kLargeKeys = 3500;
+  Rig rig({.memory = {.flush_bytes = 8 * kMiB}});
+  const Stored& db = rig.Create({.compression = Compression::kNone});
+  const std::string noise = Noise(rig.world.random(), 64 * kKiB);
+  for (std::uint64_t step = 0; step < kLargeKeys; ++step) {
+    const std::string key = Key(GetParam() ? step : step * 101 % kLargeKeys);
+    ASSERT_TRUE(rig.world.Run(rig.Put(db, key, key + noise)));
+    rig.world.RunFor(1ms);
+  }
+  rig.Flush(db);
+  rig.world.RunFor(30s);
+  EXPECT_GE(db.manifest.families[0].slices.size(), GetParam() ? 2 : 16);
+  for (std::uint64_t key = 0; key < kLargeKeys; ++key)
+    ASSERT_TRUE(rig.Get(db, Key(key)).value() == Key(key) + noise) << key;
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, AFloodOfNewKeys, testing::Bool());
+
 }  // namespace
 }  // namespace neap::engine

@@ -79,7 +79,7 @@ Task<Result<>> OneCopy::Commit(Edit edit) {
   const Semaphore::Permit permit = co_await lock_.Acquire();
   co_await Ship({});
   if (shared_.runtime.random().Chance(commit_failure_chance)) {
-    co_return Fail(ErrorKind::kUnavailable, "a backup would not take the files");
+    co_return Fail(ErrorKind::kUnavailable, "a follower would not take the files");
   }
   Hold(NewFiles(edit));
   co_await Committed(Log({.edit = Decode<Edit>(Bytes(Encode(edit))).value()}));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "engine/patch.h"
 #include "engine/writes.h"
 #include "tests/engine/rig.h"
 
@@ -17,6 +18,7 @@ using Key = std::pair<FamilyIndex, std::string>;
 struct Effect {
   std::map<Key, std::pair<std::string, bool>> values;
   std::vector<Key> new_collections;  // In the order in which blocked clients would learn of them.
+  int misfits = 0;                   // Patches that did not meet their bases.
 
   bool operator==(const Effect&) const = default;
 };
@@ -24,7 +26,7 @@ struct Effect {
 Effect EffectOf(std::string_view rest) {
   Effect effect;
   while (!rest.empty()) {
-    const auto [family, entry, deletes_range, end] = TakeWrite(rest);
+    const auto [family, entry, deletes_range, end, patches] = TakeWrite(rest);
     const Key key(family, entry.key);
     if (entry.tombstone) {
       std::erase_if(effect.values, [&](const auto& one) {
@@ -34,9 +36,27 @@ Effect EffectOf(std::string_view rest) {
     }
     auto& value = effect.values[key];
     if (entry.typed && !value.second) effect.new_collections.push_back(key);
-    value = {std::string(entry.value), entry.typed};
+    value = {
+        patches ? Patched(value.first, entry.value).value_or("misfit") : std::string(entry.value),
+        entry.typed};
+    effect.misfits += value.first == "misfit" ? 1 : 0;
   }
   return effect;
+}
+
+std::optional<std::pair<std::string, bool>> ValueAfter(std::string_view writes, const Key& key) {
+  const Effect effect = EffectOf(writes);
+  const auto found = effect.values.find(key);
+  return found == effect.values.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<std::size_t> OffsetsOfPatches(std::string_view writes) {
+  std::vector<std::size_t> offsets;
+  for (std::string_view rest = writes; !rest.empty();) {
+    const std::size_t offset = writes.size() - rest.size();
+    if (TakeWrite(rest).patches) offsets.push_back(offset);
+  }
+  return offsets;
 }
 
 void AppendRandomWrites(std::string& writes, Random& random) {
@@ -48,6 +68,10 @@ void AppendRandomWrites(std::string& writes, Random& random) {
       AppendWrite(writes, family, table::KeyRange{key});
     } else if (kind < 4) {
       AppendWrite(writes, family, table::Entry::Tombstone(key));
+    } else if (const auto old = kind > 24 ? ValueAfter(writes, {family, key}) : std::nullopt) {
+      std::string patch;
+      PatchBuilder(old->first, patch).Replace(0, 1, value);
+      AppendPatch(writes, family, {.key = key, .value = patch, .typed = old->second});
     } else {
       AppendWrite(writes, family, table::Entry{.key = key, .value = value, .typed = kind > 12});
     }
@@ -63,7 +87,9 @@ TEST(Superseded, DroppingThemChangesNeitherTheValuesNorWhoIsWokenFirst) {
     std::string writes = kept;
     AppendRandomWrites(writes, random);
     const std::string all = writes;
-    world.Run(DropSuperseded(writes, kept.size(), Meter::Unlimited()));
+    std::vector<std::size_t> patches = OffsetsOfPatches(writes);
+    world.Run(DropSuperseded(writes, kept.size(), patches, Meter::Unlimited()));
+    ASSERT_EQ(patches, OffsetsOfPatches(writes)) << seed;
     ASSERT_TRUE(writes.starts_with(kept)) << seed;
     ASSERT_TRUE(EffectOf(writes) == EffectOf(all)) << seed;
     ASSERT_LT(writes.size(), all.size()) << seed;

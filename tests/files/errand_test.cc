@@ -65,7 +65,7 @@ class ErrandTest : public testing::Test {
   sim::Machine& machine_ = world_.AddMachine("host");
   sim::Disk& disk_ = machine_.disk();
   Errands* errands_ = &machine_.Start<Errands>(machine_.runtime(), disk_, kSmallPieceBytes);
-  const double easy_s_ = ToSeconds(errands_->pace().EasyTime(Work::kWrite, kMiB));
+  const double easy_s_ = ToSeconds(errands_->pace().BaseTime(Work::kWrite, kMiB));
   Scope tenants_;
   Scope removals_;
 };
@@ -244,7 +244,7 @@ TEST_F(ErrandTest, AFileIsCutDownInTurnsOnlyWhileTenantsAreActive) {
   for (const char* path : {"files/a", "files/b", "files/c"}) Put(path, kMiB);
   EXPECT_LT(SecondsToRemove("files/a", 1h), 0.01);
   StartTenants();
-  const double easy_s = ToSeconds(errands_->pace().EasyTime(Work::kFree, kMiB));
+  const double easy_s = ToSeconds(errands_->pace().BaseTime(Work::kFree, kMiB));
   EXPECT_NEAR(SecondsToRemove("files/b", 1h), easy_s, easy_s / 10);
   EXPECT_NEAR(SecondsToRemove("files/c", 300ms), 0.29, 0.02);
   EXPECT_EQ(disk_.UsedBytes(), 0);

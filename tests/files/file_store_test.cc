@@ -131,6 +131,40 @@ TEST_F(FileStoreTest, ACopyIsPacedIfEitherSideHasTenants) {
   }
 }
 
+TEST_F(FileStoreTest, ACopyIsWrittenInLargePiecesOnlyWithoutTenants) {
+  const std::string bytes = Noise((16 * kMiB) + 1);
+  const WrittenFile written = a.Put(bytes);
+  const auto changes_by_copy = [&](Host& to) {
+    const ErrandRef errand = to.store->errands().Begin({.purpose = Purpose::kCopy});
+    const sim::ChangeNumber before = to.machine.disk().changes();
+    const FileRef copy =
+        world.Run(to.store->Fetch(kDb, written.info, {"a"}, kFloor, errand)).value();
+    EXPECT_TRUE(to.Read(copy) == bytes);
+    return to.machine.disk().changes() - before;
+  };
+  EXPECT_LT(changes_by_copy(b), 32);
+  c.store->errands().pace().OnTenant();
+  EXPECT_GT(changes_by_copy(c), 64);
+}
+
+TEST_F(FileStoreTest, ACopyKeepsWhatItHadGatheredWhenItsSourceFailsOrATenantComes) {
+  const std::string bytes = Noise(5 * kMiB);
+  const WrittenFile written = a.Put(bytes);
+  std::map<std::uint64_t, int> asked;
+  const auto read = [&](ReadChunk request, Duration /*limit*/) -> Task<Result<Bytes>> {
+    if (++asked[request.offset] == 1 && request.offset == 2 * kChunkBytes)
+      co_return Fail(ErrorKind::kUnavailable, "it hung up");
+    if (request.offset == 12 * kChunkBytes) a.store->errands().pace().OnTenant();
+    co_return co_await a.store->ServeChunk(request);
+  };
+  const ErrandRef errand = a.store->errands().Begin({.purpose = Purpose::kCopy});
+  const FileRef copy =
+      world.Run(a.store->FetchFrom(DbId{8}, written.info, {kDb, {"a"}, read}, kFloor, errand))
+          .value();
+  EXPECT_TRUE(a.Read(copy) == bytes);
+  EXPECT_EQ(asked[0], 1);
+}
+
 TEST_F(FileStoreTest, TheFloorHoldsUntilTheLastCut) {
   FileRef file = a.Put("secret" + Noise(32 * kMiB)).file;
   file->Retire(1h);
@@ -296,6 +330,7 @@ TEST_F(FileStoreTest, ACopyIsFoundSoundWithoutWaitingOutADeadPeer) {
   EXPECT_EQ(a.Read(fetched->value()), "bytes");
 }
 
+// Bug 12.84.
 TEST_F(FileStoreTest, ASourceThatRefusedIsAskedAgainWhileADeadOneIsWaitedFor) {
   const WrittenFile written = a.Put("bytes");
   const FileRef copy = world.Run(b.Fetch(written.info, {"a"})).value();

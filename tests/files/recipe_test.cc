@@ -14,20 +14,20 @@ constexpr DbId kDb{7};
 constexpr std::size_t kSteps = 8;
 constexpr std::size_t kStepBytes = 200 * kKiB;
 
-// A primary has made a file from an input that its backup has too.
+// A primary has made a file from an input that its follower has too.
 class RecipeTest : public testing::Test {
  protected:
   RecipeTest() {
     spdlog::set_level(spdlog::level::off);
     EXPECT_TRUE(world_.Run(primary_.Open()));
-    EXPECT_TRUE(world_.Run(backup_.Open()));
+    EXPECT_TRUE(world_.Run(follower_.Open()));
     primary_.Serve(handlers_);
     EXPECT_TRUE(server_.Listen(primary_machine_.network(), "primary"));
 
     std::string bytes(kSteps * kStepBytes, '\0');
     for (char& byte : bytes) byte = static_cast<char>(world_.random().Next());
     input_ = Write(bytes);
-    backups_input_ = world_.Run(backup_.Fetch(kDb, input_.info, {"primary"}, {})).value();
+    followers_input_ = world_.Run(follower_.Fetch(kDb, input_.info, {"primary"}, {})).value();
     for (std::size_t step = 0; step < kSteps; ++step) {
       PatchBuilder builder;
       builder.Append("new");
@@ -53,7 +53,7 @@ class RecipeTest : public testing::Test {
     return recipe;
   }
 
-  // Returns how many steps' worth the backup had to be sent whole.
+  // Returns how many steps' worth the follower had to be sent whole.
   std::size_t Ship() {
     std::uint64_t first_asked = made_.size();
     handlers_.On<ReadChunk>([&](rpc::Channel&, ReadChunk request) {
@@ -61,28 +61,28 @@ class RecipeTest : public testing::Test {
       return output_.file->Read(request.offset, request.size_bytes, io::Lane::kBulk);
     });
     const Supply supply{.db = kDb, .peers = {"primary"}, .try_recipe = true};
-    const FileRef file = world_.Run(backup_.FetchFrom(kDb, output_.info, supply, {})).value();
+    const FileRef file = world_.Run(follower_.FetchFrom(kDb, output_.info, supply, {})).value();
     EXPECT_TRUE(world_.Run(file->Read(0, made_.size(), io::Lane::kRead)).value().view() == made_);
     return (made_.size() - first_asked) / (made_.size() / kSteps);
   }
 
   sim::World world_;
   sim::Machine& primary_machine_ = world_.AddMachine("primary");
-  sim::Machine& backup_machine_ = world_.AddMachine("backup");
+  sim::Machine& follower_machine_ = world_.AddMachine("follower");
   FileStore primary_{
       primary_machine_.runtime(), primary_machine_.disk(), primary_machine_.network(), {}};
-  FileStore backup_{
-      backup_machine_.runtime(), backup_machine_.disk(), backup_machine_.network(), {}};
+  FileStore follower_{
+      follower_machine_.runtime(), follower_machine_.disk(), follower_machine_.network(), {}};
   rpc::Handlers handlers_;
   rpc::Server server_{primary_machine_.runtime(), handlers_};
   WrittenFile input_;
-  FileRef backups_input_;
+  FileRef followers_input_;
   std::vector<std::pair<Patch, std::uint64_t>> steps_;
   std::string made_;
   WrittenFile output_;
 };
 
-TEST_F(RecipeTest, ABackupMakesTheFileFromItsOwnInput) {
+TEST_F(RecipeTest, AFollowerMakesTheFileFromItsOwnInput) {
   const auto recipe = Keep(primary_.recipes());
   EXPECT_EQ(Ship(), 0);
 }
@@ -97,16 +97,16 @@ TEST_F(RecipeTest, TheRestOfTheFileIsFetchedWhereItEnds) {
   EXPECT_EQ(Ship(), kSteps - 3);
 }
 
-TEST_F(RecipeTest, ABackupThatLacksTheInputFetchesTheFile) {
+TEST_F(RecipeTest, AFollowerThatLacksTheInputFetchesTheFile) {
   const auto recipe = Keep(primary_.recipes());
-  backups_input_.reset();
+  followers_input_.reset();
   world_.RunFor(1s);
   EXPECT_EQ(Ship(), kSteps);
 }
 
-TEST_F(RecipeTest, DamageInABackupsInputNeverReachesTheFile) {
+TEST_F(RecipeTest, DamageInAFollowersInputNeverReachesTheFile) {
   const auto recipe = Keep(primary_.recipes());
-  sim::Disk& disk = backup_machine_.disk();
+  sim::Disk& disk = follower_machine_.disk();
   disk.FlipBit(disk.Paths().at(0), (5 * kStepBytes) + 10);
   EXPECT_EQ(Ship(), kSteps - 5);
 }

@@ -1,5 +1,6 @@
 // What a tenant is told of its own connections.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -67,6 +68,15 @@ TEST_F(Connections, AreSaidToBeIncompleteWhileAHostIsPausedOrRefusesOnlyItsPeers
   EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-2"), EndsWith(" incomplete=1\n")));
   cluster_.machine(3).runtime().Resume();
   EXPECT_THAT(List(), AllOf(HasSubstr("name=acme-3"), Not(HasSubstr("incomplete"))));
+}
+
+TEST_F(Connections, ShouldNotBeAskedOfAHostThatHasNone) {
+  clients_.pop_back();
+  world_.RunFor(10s);
+  cluster_.machine(3).runtime().Pause();
+  const std::string list = List();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, Not(HasSubstr("incomplete"))) << "bug 12.13",
+                          "bug 12.13");
 }
 
 // Its machine refuses connections at every port, and so may the firewall of a host that runs.

@@ -38,7 +38,7 @@ class ConfirmedReads : public testing::TestWithParam<Format> {
     primary.Resume();
     return world.Run(client.Receive(kLimit)).value();
   }
-  void SetLatencyOfBackups(Duration latency) {
+  void SetLatencyOfFollowers(Duration latency) {
     for (const std::size_t host : {1, 2}) {
       cluster.machine(host).network().conditions().latency = {latency, latency};
     }
@@ -136,7 +136,7 @@ TEST_P(ConfirmedReads, ManyShareAFewHeartbeatsAndWaitOneRoundTrip) {
     readers.emplace_back(outside.runtime(), outside.network(), "host-0:1");
     ASSERT_TRUE(world.Run(readers.back().LogIn("acme", "secret", kLimit)));
   }
-  SetLatencyOfBackups(10ms);
+  SetLatencyOfFollowers(10ms);
   const replication::Beat& beats = cluster.replicas(0).context().commons.last_beat;
   const replication::Beat before = beats;
   const Duration asked = world.elapsed();
@@ -184,7 +184,7 @@ TEST_P(ConfirmedReads, ByLeaseTheyWaitForNone) {
   cluster.machine(0).Kill();
   cluster.Start(0, options);
   ASSERT_TRUE(cluster.Settle());
-  SetLatencyOfBackups(20ms);
+  SetLatencyOfFollowers(20ms);
   TimeARead();
   for (int read = 0; read < 10; ++read) {
     world.RunFor(130ms);

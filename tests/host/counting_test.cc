@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <regex>
+
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -67,8 +69,24 @@ TEST_F(Counting, RenamesDoNotChangeTheCount) {
     if (round == 2) Flush();
     EXPECT_EQ(client_.Do({"DBSIZE"}), std::to_string(kKeys + 1));
     EXPECT_THAT(client_.Do({"INFO", "keyspace"}),
-                testing::HasSubstr(fmt::format("db0:keys={}\r", kKeys + 1)));
+                testing::HasSubstr(fmt::format("db0:keys={},expires=0,avg_ttl=0\r", kKeys + 1)));
   }
+}
+
+TEST_F(Counting, KeysThatExpireAreToldApartOnEveryPageAndInAWholeRun) {
+  client_.Do({"EXPIRE", "a", "1099"});
+  client_.Do({"HSET", "z", "field", "value"});
+  client_.Do({"EXPIRE", "z", "3099"});
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(client_.Do({"DBSIZE"}), "30002");
+    EXPECT_THAT(client_.Do({"INFO"}),
+                testing::ContainsRegex("db0:keys=30002,expires=2,avg_ttl=20[0-9]{5}\r"));
+    Flush();
+  }
+  client_.Do({"PEXPIRE", "a", "500"});
+  world_.RunFor(1s);
+  EXPECT_THAT(client_.Do({"INFO", "keyspace"}),
+              testing::ContainsRegex("db0:keys=30001,expires=1,avg_ttl=30[0-9]{5}\r"));
 }
 
 class CountingFamilies : public Counting {
@@ -91,6 +109,12 @@ class CountingFamilies : public Counting {
     }
   }
 
+  // With only the numbers of keys.
+  std::string Keyspace() {
+    const std::string text = client_.Do({"INFO", "keyspace"});
+    return std::regex_replace(text, std::regex(",expires=0,avg_ttl=0|\r\n# Neap\r\n.*\r\n"), "");
+  }
+
   std::string before_move_ = fmt::format("# Keyspace\r\ndb0:keys={}\r\n", kKeys + 1);
   std::string after_move_ = fmt::format("# Keyspace\r\ndb0:keys={}\r\ndb1:keys=1\r\n", kKeys);
 };
@@ -100,7 +124,8 @@ TEST_F(CountingFamilies, AKeyThatIsBeingMovedCountsOnce) {
   moving.Spawn(KeepMoving());
   for (int round = 0; round < 20; ++round) {
     if (round == 10) Flush();
-    EXPECT_THAT(client_.Do({"INFO", "keyspace"}), testing::AnyOf(before_move_, after_move_));
+    if (round == 15) cluster_.machine(3).runtime().set_format(Format::kV5);
+    EXPECT_THAT(Keyspace(), testing::AnyOf(before_move_, after_move_));
   }
 }
 
@@ -114,7 +139,7 @@ TEST_F(CountingFamilies, InABlockEachCountSeesTheWritesBeforeIt) {
 
 TEST_F(CountingFamilies, UntilAnUpgradeIsFinishedABlockGetsAnError) {
   cluster_.machine(3).runtime().set_format(Format::kV4);
-  EXPECT_EQ(client_.Do({"INFO", "keyspace"}), before_move_);
+  EXPECT_EQ(Keyspace(), before_move_);
   ASSERT_EQ(client_.Do({"MULTI"}), "OK");
   ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
   EXPECT_THAT(client_.Do({"EXEC"}), testing::StartsWith("[-ERR INFO keyspace cannot be used"));
@@ -164,7 +189,10 @@ class CountingOneSlice : public Counting {
 
 TEST_F(CountingOneSlice, ASlowCountKeepsNoFileFromAPurge) {
   Flush();
-  ASSERT_EQ(client_.Do({"SET", "m1", "2"}), "OK");  // Or the run's summary would have the count.
+  // In every slice, or its run's summary would have the count.
+  for (int key = 1; key < kKeys; key += 500) {
+    ASSERT_EQ(client_.Do({"SET", fmt::format("m{}", key), "2"}), "OK");
+  }
   const engine::Tally begun = Step("");
   ASSERT_TRUE(begun.next);
   ASSERT_EQ(client_.Do({"DEL", "a"}), "1");

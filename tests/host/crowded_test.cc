@@ -175,7 +175,7 @@ TEST(Crowded, AndWhileTheyAreWrittenAllOver) {
 }
 
 // On the hosts that are well, while the third takes `sync` to make anything durable.
-Duration LatenessBesideASlowBackup(Duration sync) {
+Duration LatenessBesideASlowFollower(Duration sync) {
   Cluster cluster(4);
   sim::World& world = cluster.world();
   cluster.Fill(0, 200, "kept");
@@ -190,8 +190,8 @@ Duration LatenessBesideASlowBackup(Duration sync) {
   return worst;
 }
 
-TEST(SlowBackup, MakesNoRewriteLate) {
-  EXPECT_LT(LatenessBesideASlowBackup(900ms), schedule::Allowance(Cluster::kInterval));
+TEST(SlowFollower, MakesNoRewriteLate) {
+  EXPECT_LT(LatenessBesideASlowFollower(900ms), schedule::Allowance(Cluster::kInterval));
 }
 
 }  // namespace

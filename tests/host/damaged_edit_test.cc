@@ -12,7 +12,8 @@ constexpr Duration kRecovery = 20s;  // "Once faults stop, every database serves
 class DamagedEdit : public testing::TestWithParam<std::uint64_t> {};
 
 // Stops where host 0 has logged an edit, and has the only copy of the file that it adds. The
-// backups fetched that file, and let it go while the edit was on its way. Returns the file's path.
+// followers fetched that file, and let it go while the edit was on its way. Returns the file's
+// path.
 std::string LogAnEditWhoseFileHasOneCopy(Cluster& cluster) {
   sim::World& world = cluster.world();
   cluster.Fill(0, 20, "kept");
@@ -48,7 +49,7 @@ void ExpectRecovery(Cluster& cluster) {
 }
 
 // Host 0 has the longest log and seems to have the file, so it leads. It inherited the edit, and
-// its backups can't take over, because they restarted.
+// its followers can't take over, because they restarted.
 TEST_P(DamagedEdit, IsDroppedThoughAllHaveRestarted) {
   Cluster cluster(3, GetParam());
   const std::string path = LogAnEditWhoseFileHasOneCopy(cluster);
@@ -57,7 +58,7 @@ TEST_P(DamagedEdit, IsDroppedThoughAllHaveRestarted) {
   ExpectRecovery(cluster);
 }
 
-// The same, but a backup has the longest log, and host 0 is the only other witness. The backup
+// The same, but a follower has the longest log, and host 0 is the only other witness. The follower
 // can't get the file, so host 0's damaged copy must count as one that it lacks.
 TEST_P(DamagedEdit, IsDroppedThoughTheOnlyOtherWitnessHasADamagedCopyOfItsFile) {
   Cluster cluster(3, GetParam());
@@ -69,7 +70,7 @@ TEST_P(DamagedEdit, IsDroppedThoughTheOnlyOtherWitnessHasADamagedCopyOfItsFile) 
   world.Heal();
   world.RunFor(100ms);
 
-  // One more write reaches the backup's disk, and not the primary's.
+  // One more write reaches the follower's disk, and not the primary's.
   cluster.machine(0).disk().Stall(1s);
   Scope writing;
   writing.Spawn([](Task<std::string> send) -> Task<> {
@@ -81,7 +82,7 @@ TEST_P(DamagedEdit, IsDroppedThoughTheOnlyOtherWitnessHasADamagedCopyOfItsFile) 
   ExpectRecovery(cluster);
 }
 
-TEST_P(DamagedEdit, IsDroppedIfItsFileCanNeverBeReadAndBothBackupsLackIt) {
+TEST_P(DamagedEdit, IsDroppedIfItsFileCanNeverBeReadAndBothFollowersLackIt) {
   Cluster cluster(3, GetParam());
   const std::string path = LogAnEditWhoseFileHasOneCopy(cluster);
   for (const std::size_t host : {0, 1, 2}) cluster.machine(host).LosePower();
@@ -96,8 +97,9 @@ TEST_P(DamagedEdit, IsDroppedIfItsFileCanNeverBeReadAndBothBackupsLackIt) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The one backup that lacks the file might have gone back in time, and the read might yet succeed.
-TEST_P(DamagedEdit, IsKeptIfItsFileOnlyFailsToBeReadAndOneBackupLacksIt) {
+// The one follower that lacks the file might have gone back in time, and the read might yet
+// succeed.
+TEST_P(DamagedEdit, IsKeptIfItsFileOnlyFailsToBeReadAndOneFollowerLacksIt) {
   Cluster cluster(3, GetParam());
   sim::World& world = cluster.world();
   const std::string path = LogAnEditWhoseFileHasOneCopy(cluster);

@@ -162,15 +162,15 @@ TEST_F(DepartedClients, AHostThatWasCutOffDoesNotSendTheirWritesOn) {
   EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "new");
 }
 
-TEST_F(DepartedClients, APrimaryThatLackedItsBackupsPopsNothingForThem) {
+TEST_F(DepartedClients, APrimaryThatLackedItsFollowersPopsNothingForThem) {
   ASSERT_EQ(cluster_.Do(0, {"RPUSH", "jobs", "1", "2"}), "2");
   world_.consensus().SetDown(true);
   for (const std::size_t host : {0, 3}) {
     Abandon(host, {{"LPOP", "jobs"}}, [&] {
-      for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Pause();
+      for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Pause();
       world_.RunFor(5s);
     });
-    for (const std::size_t backup : {1, 2}) cluster_.machine(backup).runtime().Resume();
+    for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Resume();
     world_.RunFor(5s);
     EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "2") << host;
   }
@@ -354,6 +354,22 @@ TEST_F(DepartedClients, NorDoesOneThatDoesNotNameTheKeyFirst) {
     }
     ExpectNewerWriteStands(later, {});
   }
+}
+
+TEST_F(DepartedClients, NorDoesOneInABlockThatSharesItsPipelinesBatch) {
+  Tenant later(cluster_, laptop_, 0);
+  laptop_.network().conditions().split_chance = 0;
+  cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
+  {
+    Tenant client(cluster_, laptop_, 3);
+    world_.RunFor(2s);
+    client.Send({"SET", "other", "old"});
+    client.Send({"MULTI"});
+    client.Send({"SET", "k", "old"});
+    client.Send({"EXEC"});
+    world_.RunFor(600ms);
+  }
+  ExpectNewerWriteStands(later, {});
 }
 
 // Bug 24.90. The key has a time to live, so each waits for the clocks.

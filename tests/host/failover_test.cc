@@ -81,7 +81,7 @@ TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
     const std::uint64_t epoch = cluster.Record().config.epoch;
     cluster.machine(0).Kill();
     cluster.world().RunFor(seed * 5ms);
-    // Its slow disk keeps it from attaching before the backups look for it.
+    // Its slow disk keeps it from attaching before the followers look for it.
     cluster.machine(0).disk().conditions().sync_latency = {20ms, 20ms};
     cluster.Start(0);
     while (cluster.Record().config.epoch == epoch) cluster.world().RunFor(1ms);
@@ -94,7 +94,7 @@ TEST(QuickRestart, APrimaryThatWinsAgainIsNotDeposedBeforeItAttaches) {
   EXPECT_GT(won, 5);
 }
 
-TEST_F(Failover, ABackupIsReadmittedHoweverOftenThePrimaryFlushes) {
+TEST_F(Failover, AFollowerIsReadmittedHoweverOftenThePrimaryFlushes) {
   cluster_.machine(2).Kill();
   world_.RunFor(3s);
   ASSERT_THAT(cluster_.InSync(), testing::SizeIs(2));
@@ -155,7 +155,7 @@ TEST_F(Failover, AKilledOrFrozenHostCostsUnderTwoSeconds) {
   }
 }
 
-TEST_F(Failover, AWriteThatABackupStoredButNeverSawCommitSurvives) {
+TEST_F(Failover, AWriteThatAFollowerStoredButNeverSawCommitSurvives) {
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
   ASSERT_LT(cluster_.replica(1).store().history().committed(), Held(1));
   LosePower({0, 1, 2});
@@ -165,7 +165,7 @@ TEST_F(Failover, AWriteThatABackupStoredButNeverSawCommitSurvives) {
   EXPECT_EQ(cluster_.Do(1, {"GET", "k"}), "second");
 }
 
-TEST_F(Failover, ABackupThatRestartsBeforeItHearsOfACommitKeepsTheWrite) {
+TEST_F(Failover, AFollowerThatRestartsBeforeItHearsOfACommitKeepsTheWrite) {
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", "second"}), "OK");
   const LogIndex written = Held(1);
   ASSERT_LT(cluster_.replica(1).store().history().committed(), written);
@@ -307,11 +307,11 @@ TEST_F(Failover, AWriteInFlightWhenItsPrimaryStepsDownIsNotSentOnToTheNext) {
   const auto has_it = [&](std::size_t host) {
     return cluster_.replica(host).store().history().last().index > before;
   };
-  for (const std::size_t backup : {1, 2}) cluster_.machine(backup).disk().Stall(100ms);
+  for (const std::size_t follower : {1, 2}) cluster_.machine(follower).disk().Stall(100ms);
   Begin(0, {"INCR", "n"});
   ASSERT_TRUE(world_.RunUntil([&] { return has_it(1) && has_it(2); }));
-  for (const std::size_t backup : {1, 2})
-    sim::World::Cut(cluster_.machine(0), cluster_.machine(backup));
+  for (const std::size_t follower : {1, 2})
+    sim::World::Cut(cluster_.machine(0), cluster_.machine(follower));
   ASSERT_TRUE(world_.RunUntil([&] { return cluster_.replica(0).primary() == nullptr; }, 3s));
   world_.Heal();
   world_.RunFor(10s);
@@ -319,7 +319,7 @@ TEST_F(Failover, AWriteInFlightWhenItsPrimaryStepsDownIsNotSentOnToTheNext) {
   EXPECT_EQ(cluster_.Do(0, {"GET", "n"}), "1");
 }
 
-TEST_F(Failover, APrimaryThatSleptThroughAMoveFindsNoBackups) {
+TEST_F(Failover, APrimaryThatSleptThroughAMoveFindsNoFollowers) {
   cluster_.machine(0).runtime().Pause();
   cluster_.machine(0).consensus().conditions().reachable = false;
   const sim::Disk::Image old = cluster_.machine(1).disk().TakeImage();
@@ -332,7 +332,7 @@ TEST_F(Failover, APrimaryThatSleptThroughAMoveFindsNoBackups) {
   for (int read = 0; read < 20; ++read) EXPECT_NE(cluster_.Do(0, {"GET", "k"}), "first");
 }
 
-TEST_F(Failover, ABackupCutOffAloneIsEvictedAndDoesNotDeposeThePrimary) {
+TEST_F(Failover, AFollowerCutOffAloneIsEvictedAndDoesNotDeposeThePrimary) {
   const std::uint64_t epoch = cluster_.Record().config.epoch;
   sim::World::Cut(cluster_.machine(0), cluster_.machine(1));
   world_.RunFor(1min);
@@ -340,7 +340,7 @@ TEST_F(Failover, ABackupCutOffAloneIsEvictedAndDoesNotDeposeThePrimary) {
   EXPECT_THAT(cluster_.InSync(), ElementsAre("host-0", "host-2"));
 }
 
-TEST(Eviction, APrimaryThatLosesOneBackupJustBeforeTheOtherEvictsNeither) {
+TEST(Eviction, APrimaryThatLosesOneFollowerJustBeforeTheOtherEvictsNeither) {
   for (Duration gap = 50ms; gap <= 200ms; gap += 50ms) {
     Cluster cluster;
     cluster.machine(1).Kill();
@@ -359,7 +359,7 @@ TEST_F(Failover, APrimaryWithAStalledDiskIsReplaced) {
   EXPECT_THAT(cluster_.InSync(), ElementsAre("host-1", "host-2"));
 }
 
-TEST_F(Failover, ABackupTakesOverFromAPrimaryThatCannotEvict) {
+TEST_F(Failover, AFollowerTakesOverFromAPrimaryThatCannotEvict) {
   cluster_.machine(0).consensus().conditions().reachable = false;
   LosePower({1});
   world_.RunFor(15s);

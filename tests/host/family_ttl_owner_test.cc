@@ -48,6 +48,34 @@ TEST_F(FamilyTtlOwner, APopAtTheQuotaLeavesAQueueItsFamilysTtl) {
   }
 }
 
+TEST_F(FamilyTtlOwner, SoDoesOneThatIsLoggedAsAPatch) {
+  for (int i = 0; i < 12; ++i) Do({"RPUSH", "jobs", std::string(60, 'j')});
+  SetQuota(1);
+  Do({"LPOP", "jobs"});
+  cluster_.world().RunFor(5s);
+  ASSERT_THAT(Do({"RPUSH", "jobs", "d"}), testing::HasSubstr("its limit"));
+  // The first pop is the second's base.
+  Do({"EVAL", "redis.call('LPOP', 'jobs') redis.call('LPOP', 'jobs')", "0"});
+  SetQuota(0);
+  for (int length = 10; length < 13; ++length) {
+    EXPECT_EQ(Do({"RPUSH", "jobs", "more"}), std::to_string(length));
+    cluster_.world().RunFor(60s);
+  }
+}
+
+TEST_F(FamilyTtlOwner, AHashWithFieldsThatExpireCarriesItToAFamilyThatHasNone) {
+  ASSERT_EQ(Do({"HSET", "hash", "lasting", "v", "brief", "v"}), "2");
+  Do({"HEXPIRE", "hash", "1000", "FIELDS", "1", "brief"});
+  cluster_.world().RunFor(10s);
+  ASSERT_EQ(Do({"COPY", "hash", "copy", "DB", "1"}), "1");
+  ASSERT_EQ(Do({"MOVE", "hash", "1"}), "1");
+  for (const std::string name : {"hash", "copy"}) {
+    EXPECT_NEAR(std::stoi(DoInSecond({"TTL", name})), 90, 1) << name;
+    DoInSecond({"HSET", name, "more", "v"});
+    EXPECT_EQ(DoInSecond({"TTL", name}), "-1") << name;
+  }
+}
+
 TEST_F(FamilyTtlOwner, MoveAndCopyCarryItToAFamilyThatHasNone) {
   for (int i = 0; i < 5; ++i) Do({"RPUSH", "large", std::string(2000, 'e')});
   Do({"RPUSH", "small", "e"});

@@ -89,12 +89,12 @@ TEST(Files, PowerMayFailAtEveryStepOfARewrite) {
   }
 }
 
-TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
+TEST(Files, OutputThatExpiresOnAFollowerBeforeItsEditIsFetchedAgain) {
   Cluster cluster;
   sim::World& world = cluster.world();
   cluster.Fill(0, 20, "kept");
   world.RunFor(kInterval / 3);
-  // The catalog is down, so the primary waits for the frozen backup instead of evicting it.
+  // The catalog is down, so the primary waits for the frozen follower instead of evicting it.
   cluster.Change([&](auto& record) { record.settings.purge_before = world.WallTime(); });
   ASSERT_TRUE(world.RunUntil([&] { return !cluster.StrayAndMissingFiles(0).empty(); }));
   world.consensus().SetDown(true);
@@ -114,12 +114,12 @@ TEST(Files, OutputThatExpiresOnABackupBeforeItsEditIsFetchedAgain) {
   cluster.ExpectFilled(1, 20, "kept");
 }
 
-// The backups let go of a rewrite's output, and then get its edit after all.
-void LogAnEditWithoutItsFiles(Cluster& cluster, std::size_t backups = 1) {
+// The followers let go of a rewrite's output, and then get its edit after all.
+void LogAnEditWithoutItsFiles(Cluster& cluster, std::size_t followers = 1) {
   sim::World& world = cluster.world();
   cluster.Fill(0, 20, "kept");
   world.RunFor(kInterval / 3);
-  if (backups == 1) cluster.machine(2).Kill();
+  if (followers == 1) cluster.machine(2).Kill();
   world.RunFor(3s);
 
   cluster.Change([](auto& record) { record.settings.interval = 2s; });
@@ -133,9 +133,9 @@ void LogAnEditWithoutItsFiles(Cluster& cluster, std::size_t backups = 1) {
     cluster.machine(0).network().Cut(cluster.machine(host).network());
   world.RunFor(600ms);
   world.Heal();
-  const replication::Store& backup = cluster.replica(1).store();
+  const replication::Store& follower = cluster.replica(1).store();
   ASSERT_TRUE(
-      world.RunUntil([&] { return backup.furnished() < backup.history().last().index; }, 1s));
+      world.RunUntil([&] { return follower.furnished() < follower.history().last().index; }, 1s));
 }
 
 void DamageNewFiles(Cluster& cluster) {
@@ -172,7 +172,7 @@ TEST(Files, AnEditWhoseOnlyCopyOfAFileIsDamagedIsDropped) {
   ExpectRecovery(cluster);
 }
 
-TEST(Files, ALostEditIsDroppedThoughTheOnlyBackupHasRestarted) {
+TEST(Files, ALostEditIsDroppedThoughTheOnlyFollowerHasRestarted) {
   Cluster cluster;
   ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster));
   DamageNewFiles(cluster);
@@ -180,7 +180,7 @@ TEST(Files, ALostEditIsDroppedThoughTheOnlyBackupHasRestarted) {
   ExpectRecovery(cluster);
 }
 
-TEST(Files, AnInheritedLostEditIsDroppedByWhicheverBackupStayedUp) {
+TEST(Files, AnInheritedLostEditIsDroppedByWhicheverFollowerStayedUp) {
   for (const std::size_t restarted : {1, 2}) {
     Cluster cluster;
     ASSERT_NO_FATAL_FAILURE(LogAnEditWithoutItsFiles(cluster, 2));
@@ -227,13 +227,13 @@ TEST(Files, AFetchThatHangsEndsWhenItsFileIsNoLongerNeeded) {
   Cluster cluster;
   cluster.machine(2).LosePower();
   cluster.world().RunFor(3s);
-  replication::Store& backup = cluster.replica(1).store();
-  backup.holdings().Need({{FileId{7}, 100}});
+  replication::Store& follower = cluster.replica(1).store();
+  follower.holdings().Need({{FileId{7}, 100}});
   cluster.world().RunFor(1s);
-  ASSERT_EQ(backup.PurgedThrough(), Instant{});
-  (void)backup.holdings().Release({FileId{7}}, Instant{});
+  ASSERT_EQ(follower.PurgedThrough(), Instant{});
+  (void)follower.holdings().Release({FileId{7}}, Instant{});
   cluster.world().RunFor(1s);
-  EXPECT_NE(backup.PurgedThrough(), Instant{});
+  EXPECT_NE(follower.PurgedThrough(), Instant{});
 }
 
 TEST(Files, JobsThatAreKilledOverAndOverLeaveNothingBehind) {
@@ -270,6 +270,30 @@ TEST(Files, DamageIsFoundByAReadOrByTheScrubAndMended) {
   EXPECT_THAT(cluster.machine(0).disk().Search("jept-"), IsEmpty());
   cluster.world().RunFor(2 * kInterval);
   EXPECT_THAT(cluster.Search("jept-"), IsEmpty());
+}
+
+TEST(Files, ARewriteCountsAsTheScrubAndMendsAFollowersCopyToo) {
+  Cluster cluster;
+  cluster.Fill(0, 20, "kept");
+  cluster.world().RunFor(3 * kInterval);
+  const std::optional<std::uint64_t> verified = cluster.Report(2).verified_bytes;
+  sim::Disk& disk = cluster.machine(1).disk();
+  const std::string path = FileWith(cluster, 1, "kept-");
+  disk.FlipBit(path, disk.Contents(path).find("kept-"));
+  cluster.world().RunFor(kInterval + 5s);
+  EXPECT_THAT(cluster.Search("jept-"), IsEmpty());
+  EXPECT_EQ(cluster.Report(2).verified_bytes, verified);
+}
+
+// A flush may fold it into a new run, which the follower fetches without reading the old one.
+TEST(Files, ButAFileThatWasFetchedIsScrubbed) {
+  Cluster cluster;
+  for (int round = 0; round < 8; ++round) {
+    cluster.Fill(0, 400, "kept");
+    cluster.world().RunFor(kInterval / 4);
+  }
+  EXPECT_EQ(cluster.Report(0).verified_bytes, 0);
+  EXPECT_GT(cluster.Report(2).verified_bytes, 0);
 }
 
 TEST(Files, TheScrubDoesNotWarnOfAFileThatIsBeingFetched) {
@@ -349,7 +373,7 @@ TEST(Files, ADiskThatIsNearlyFullRefusesGrowthButNotDeletes) {
 }
 
 // A rewrite may overtake the merge that made it, just when what it holds is due to be gone.
-TEST(Spares, AFileWhoseEditNeverComesLeavesABackupWithinTheLateness) {
+TEST(Spares, AFileWhoseEditNeverComesLeavesAFollowerWithinTheLateness) {
   constexpr Duration kLongInterval = 100s;
   Cluster cluster(3);
   sim::World& world = cluster.world();

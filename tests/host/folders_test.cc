@@ -178,7 +178,7 @@ TEST_F(Folders, OneThatFailsTakesOnlyItsOwnReplicasAndTheyReturnWithIt) {
   EXPECT_TRUE(Settled(Beta()));
 }
 
-TEST_F(Folders, ABackupWhoseFolderFailsIsEvictedAtOnce) {
+TEST_F(Folders, AFollowerWhoseFolderFailsIsEvictedAtOnce) {
   ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
     std::swap(record.wanted[0], record.wanted[1]);
     return {};
@@ -198,7 +198,7 @@ TEST_F(Folders, OneThatSticksHoldsUpNoOtherAndComesBackByItself) {
   EXPECT_TRUE(Settled(Beta()));
 }
 
-TEST_F(Folders, ABackupsThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
+TEST_F(Folders, AFollowersThatSticksAsAFileArrivesHoldsUpNoFlushOnceItIsEvicted) {
   ASSERT_TRUE(world.Run(catalog.Update(kBeta, [](catalog::Database& record) -> Result<> {
     std::swap(record.wanted[0], record.wanted[1]);
     return {};

@@ -87,8 +87,8 @@ TEST_P(Fencing, NorDoesOneWhosePrimarysClocksStoodStill) {
     connection_.Send({"SET", "k", "late"});
     world_.RunFor(offset);
     primary.runtime().PauseWithClocks(/*wall_too=*/true);
-    for (const std::size_t backup : {1, 2})
-      cluster_.machine(backup).network().Cut(primary.network());
+    for (const std::size_t follower : {1, 2})
+      cluster_.machine(follower).network().Cut(primary.network());
     forwarder.Cut(primary.network());
     const std::string told = world_.Run(connection_.Receive(15s)).value().text;
     ASSERT_THAT(told, testing::AnyOf("OK", HasSubstr("outcome unknown")));
@@ -109,18 +109,18 @@ TEST_P(Fencing, NorDoesOneWhosePrimarysClocksStoodStill) {
 
 // The forwarder hears of the reset at once. The primary does not, and still has the write.
 TEST_P(Fencing, NorIsOneDoneLaterWhoseConnectionWasReset) {
-  sim::Machine& backup = cluster_.machine(1);
+  sim::Machine& follower = cluster_.machine(1);
   world_.consensus().SetDown(true);
   for (Duration held = 10ms; held < 500ms; held += 35ms) {
     ASSERT_EQ(Do({"SET", "k", "first"}), "OK");
-    backup.network().ResetConnections();
-    backup.runtime().Pause();
+    follower.network().ResetConnections();
+    follower.runtime().Pause();
     world_.RunFor(5ms);
     connection_.Send({"SET", "k", "late"});
     world_.RunFor(held);
     cluster_.machine(0).network().OrphanConnectionsWith(cluster_.machine(kForwarder).network());
     ASSERT_THAT(world_.Run(connection_.Receive(15s)).value().text, HasSubstr("outcome unknown"));
-    backup.runtime().Resume();
+    follower.runtime().Resume();
     world_.RunFor(2s);
     EXPECT_EQ(Do({"GET", "k"}), "first") << ToSeconds(held);
   }

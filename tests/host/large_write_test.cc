@@ -40,14 +40,14 @@ class LargeWrite : public testing::Test {
     ASSERT_TRUE(cluster_.world().RunUntil([this] { return Midway(); }, 1s));
   }
   bool Midway() {
-    const replication::History& history = cluster_.replica(backup()).store().history();
+    const replication::History& history = cluster_.replica(follower()).store().history();
     return history.committed() > history.base() &&
            history.at(history.committed()).part == Part::kLeading;
   }
 
-  bool Flushed() { return !cluster_.replica(backup()).store().OldestUnflushed(); }
+  bool Flushed() { return !cluster_.replica(follower()).store().OldestUnflushed(); }
 
-  [[nodiscard]] std::size_t backup() const { return (primary_ + 1) % 3; }
+  [[nodiscard]] std::size_t follower() const { return (primary_ + 1) % 3; }
 
   Cluster cluster_;
   std::size_t primary_ = 0;
@@ -59,13 +59,13 @@ class LargeWrite : public testing::Test {
 TEST_F(LargeWrite, ANeighbourCommitsBetweenItsParts) {
   BeginWrite();
   EXPECT_EQ(AsNeighbour({"SET", "k", "w"}), "OK");
-  EXPECT_LT(cluster_.replica(backup()).store().history().memory_bytes(), value_.size() / 2);
+  EXPECT_LT(cluster_.replica(follower()).store().history().memory_bytes(), value_.size() / 2);
   EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
 }
 
 // Bug 24.121. They would queue in its log, ahead of every other tenant's writes.
 TEST_F(LargeWrite, PartsWaitForTheSlowestDisk) {
-  for (const std::size_t slow : {primary_, backup()}) {
+  for (const std::size_t slow : {primary_, follower()}) {
     EXPECT_EQ(AsNeighbour({"SET", "k", "w"}), "OK");
     reply_ = {};
     BeginWrite();
@@ -83,7 +83,7 @@ TEST_F(LargeWrite, PartsWaitForTheSlowestDisk) {
 
 TEST_F(LargeWrite, PartsGoOnWithoutABackupThatDies) {
   BeginWrite();
-  cluster_.machine(backup()).Kill();
+  cluster_.machine(follower()).Kill();
   EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
 }
 
@@ -92,8 +92,8 @@ TEST_F(LargeWrite, TheNextPrimaryJoinsThem) {
   EXPECT_EQ(cluster_.world().Run(reply_.Get()), "OK");
   cluster_.machine(primary_).Kill();
   cluster_.world().RunFor(5s);
-  EXPECT_TRUE(cluster_.Do(backup(), {"GET", "k"}) == value_);
-  EXPECT_EQ(cluster_.Do(backup(), {"GET", "other"}), "new");
+  EXPECT_TRUE(cluster_.Do(follower(), {"GET", "k"}) == value_);
+  EXPECT_EQ(cluster_.Do(follower(), {"GET", "other"}), "new");
 }
 
 TEST_F(LargeWrite, PartsThatWereLeftUnfinishedHaveNoEffectAndArePurged) {
@@ -106,8 +106,8 @@ TEST_F(LargeWrite, PartsThatWereLeftUnfinishedHaveNoEffectAndArePurged) {
   cluster_.Start(primary_);
   cluster_.world().RunFor(Cluster::kPurgeBound);
   EXPECT_THAT(cluster_.Search("a secret"), testing::IsEmpty());
-  EXPECT_EQ(cluster_.Do(backup(), {"STRLEN", "k"}), "3");
-  EXPECT_EQ(cluster_.Do(backup(), {"GET", "other"}), "(nil)");
+  EXPECT_EQ(cluster_.Do(follower(), {"STRLEN", "k"}), "3");
+  EXPECT_EQ(cluster_.Do(follower(), {"GET", "other"}), "(nil)");
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ Duration WorkUntil(Cluster& cluster, const std::function<bool()>& done, Duration
   return world.elapsed() - began;
 }
 
-TEST(ALastingFault, ThatCutsABackupOffFromItsPrimaryAloneHasItReplacedAndPurged) {
+TEST(ALastingFault, ThatCutsAFollowerOffFromItsPrimaryAloneHasItReplacedAndPurged) {
   Cluster cluster(4);
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "a-doomed-value"}), "OK");
   cluster.machine(2).network().Cut(cluster.machine(0).network());

@@ -29,7 +29,7 @@ TEST(Lease, APrimaryThatWakesDoesNotAnswerAReadThatWasWaiting) {
   EXPECT_NE(world.Run(reader.Receive(kLimit)).value().text, "first");
 }
 
-// The backups see their connections close, and elect one of themselves at once. The old primary
+// The followers see their connections close, and elect one of themselves at once. The old primary
 // sees nothing, and has up to a whole lease left.
 TEST(Lease, ANewPrimaryWaitsOutTheOldOnes) {
   for (Duration offset{}; offset < replication::kLease; offset += 50ms) {
@@ -59,8 +59,8 @@ bool Overlap(Cluster& cluster, Duration length) {
   return overlap;
 }
 
-// As when a firewall starts to reject its traffic: to its backups it has hung up and refuses calls,
-// just as if it had died. But it lives on, and hears nothing of that.
+// As when a firewall starts to reject its traffic: to its followers it has hung up and refuses
+// calls, just as if it had died. But it lives on, and hears nothing of that.
 void FeignDeath(Cluster& cluster) {
   cluster.machine(0).consensus().conditions().reachable = false;
   cluster.machine(0).network().conditions().refusing = true;

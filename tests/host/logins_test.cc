@@ -127,9 +127,9 @@ TEST_P(Leap, OfOneOfTheLastTwoClocksDoesNeither) {
 
 class ChangedUnheard : public ChangedPassword {
  protected:
-  static constexpr std::size_t kBackup = 2;
+  static constexpr std::size_t kFollower = 2;
 
-  ChangedUnheard() { cluster_.machine(kBackup).consensus().conditions().reachable = false; }
+  ChangedUnheard() { cluster_.machine(kFollower).consensus().conditions().reachable = false; }
 
   ErrorKind Refusal(const std::string& password) {
     redis::Client client(laptop_.runtime(), laptop_.network(), "host-2:1");
@@ -138,22 +138,22 @@ class ChangedUnheard : public ChangedPassword {
   }
 };
 
-TEST_F(ChangedUnheard, ABackupWithoutTheCatalogGoesByItsPrimary) {
+TEST_F(ChangedUnheard, AFollowerWithoutTheCatalogGoesByItsPrimary) {
   Change(0s);
   world_.RunFor(6s);
   EXPECT_EQ(Refusal("secret"), ErrorKind::kInvalid);
-  EXPECT_TRUE(Writes(Connect(kBackup, "new")));
+  EXPECT_TRUE(Writes(Connect(kFollower, "new")));
 }
 
 TEST_F(ChangedUnheard, OneThatIsCutOffDoesNotCallTheNewPasswordWrong) {
-  cluster_.CutOff(kBackup);
+  cluster_.CutOff(kFollower);
   Change(0s);
   world_.RunFor(6s);
   EXPECT_EQ(Refusal("new"), ErrorKind::kUnavailable);
 }
 
 TEST_F(ChangedUnheard, TheOldPasswordCannotSubscribe) {
-  redis::Client& client = Connect(kBackup, "secret");
+  redis::Client& client = Connect(kFollower, "secret");
   Change(0s);
   world_.RunFor(100ms);
   EXPECT_EQ(world_.Run(client.Call({"PSUBSCRIBE", "*"}, 5s)).value().kind,

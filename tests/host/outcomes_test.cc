@@ -131,6 +131,21 @@ TEST(LongOutage, WorkersOnThePrimarysHostAreAnsweredAfterIt) {
   EXPECT_EQ(celery.Receive(), "1");
 }
 
+TEST(LongOutage, SoIsOneWhoseBlockCameInOnePiece) {
+  Failover story(0);
+  Cluster& cluster = story.cluster;
+  sim::Machine& machine = cluster.world().AddMachine("celery");
+  machine.network().conditions().split_chance = 0;
+  Tenant celery(cluster, machine, 0);
+  for (const std::size_t follower : {1, 2}) cluster.machine(follower).runtime().Pause();
+  celery.Send({"MULTI"});
+  celery.Send({"ZADD", "unacked_index", "1", "tag"});
+  celery.Send({"EXEC"});
+  cluster.world().RunFor(8s);
+  for (const std::size_t follower : {1, 2}) cluster.machine(follower).runtime().Resume();
+  for (const char* const reply : {"OK", "QUEUED", "[1]"}) EXPECT_EQ(celery.Receive(), reply);
+}
+
 TEST(LongOutage, ACeleryProducerDoesNotWaitForItsEnd) {
   Failover story(3);
   for (const std::size_t host : {0, 1, 2}) story.cluster.machine(host).runtime().Pause();
@@ -321,7 +336,7 @@ TEST(KeptResults, ABackupsLogDoesNotKeepTheRepliesThatCameWithIt) {
   append.results = {{{1, last + 1, Bytes(message, *message)}}};
   message.reset();
   replication::Replica& replica = cluster.replica(1);
-  replica.OnAppend(replica.backup()->session().channel(), std::move(append));
+  replica.OnAppend(replica.following()->session().channel(), std::move(append));
   ASSERT_EQ(store.history().last().index, last + 1);
   EXPECT_TRUE(kept.expired());
 }

@@ -82,8 +82,9 @@ TEST_F(Pacing, ABusyOneTakesItsTimeAndItsFlushesGoOn) {
   EXPECT_LT(AwaitPurge(), 150s);
 }
 
+// The pace alone takes over 8 s here, though it quickens while the tenant feels nothing.
 TEST_F(Pacing, ItTakesNoMoreThanAHundredthOfTheInterval) {
-  cluster_.Change([](catalog::Database& record) { record.settings.interval = 20min; });
+  cluster_.Change([](catalog::Database& record) { record.settings.interval = 10min; });
   StartTenant();
   AskForPurge();
   const auto in_files = [this] {
@@ -91,9 +92,9 @@ TEST_F(Pacing, ItTakesNoMoreThanAHundredthOfTheInterval) {
       return place.find("files/") != std::string::npos;
     });
   };
-  cluster_.world().RunFor(6s);
+  cluster_.world().RunFor(3s);
   EXPECT_TRUE(in_files());
-  cluster_.world().RunFor(6s);
+  cluster_.world().RunFor(3s);
   EXPECT_FALSE(in_files());
 }
 

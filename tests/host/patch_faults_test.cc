@@ -73,7 +73,7 @@ class Scene {
     return world().RunUntil([&] { return std::erase_if(left, done), left.empty(); }, 5min);
   }
 
-  // Runs until a file comes or goes anywhere, or a backup makes a piece. Returns false at the
+  // Runs until a file comes or goes anywhere, or a follower makes a piece. Returns false at the
   // purge's end.
   bool Step() {
     const auto state = [this] { return std::tuple(Files(0), Files(1), Files(2), RecipeSteps()); };
@@ -157,7 +157,7 @@ class Scene {
   Scope tenant_;
 };
 
-TEST(PatchFaults, WithNoFaultTheSecretIsASymbolAndBackupsFollowARecipe) {
+TEST(PatchFaults, WithNoFaultTheSecretIsASymbolAndFollowersFollowARecipe) {
   Scene scene;
   const std::string file = scene.cluster.machine(0).disk().Contents(scene.Files(0).at(0));
   const auto symbols = table::Bench().StyleOf(Bytes(std::string(file))).symbols;

@@ -61,6 +61,21 @@ class Precedence : public ::testing::Test {
   Scope reading_;
 };
 
+TEST_F(Precedence, ABlockInAPushsPipelineDoesNotTakeWhatAWaiterIsOwed) {
+  laptop_.network().conditions().split_chance = 0;
+  Tenant& waiter = Block({"BLPOP", "k", "1"});
+  Pipeline({{"RPUSH", "k", "a"}, {"MULTI"}, {"LPOP", "k"}, {"EXEC"}});
+  EXPECT_EQ(waiter.Receive(), "[k a]");
+}
+
+TEST_F(Precedence, NorDoesASearchThatStoresItsPlacesThere) {
+  laptop_.network().conditions().split_chance = 0;
+  ASSERT_EQ(client_.Do({"GEOADD", "places", "0", "0", "place"}), "1");
+  Tenant& waiter = Block({"BZPOPMIN", "k", "1"});
+  Pipeline({{"ZADD", "k", "1", "a"}, {"GEORADIUS", "places", "0", "0", "1", "km", "STORE", "k"}});
+  EXPECT_EQ(waiter.Receive(), "[k a 1]");
+}
+
 // Once it is trimmed to one page, an XADD leaves its head as it was.
 TEST_F(Precedence, ConsumersOfALargeStreamEachGetAnEntryBeforeItIsTrimmed) {
   std::vector<Command> adds;
@@ -395,6 +410,18 @@ TEST_F(ExpiredPush, EachElementGoesToOneWaiterThoughAFlushHasDroppedIt) {
   const std::array replies{waiters[0]->Receive(), waiters[1]->Receive(), waiters[2]->Receive()};
   EXPECT_THAT(replies, testing::UnorderedElementsAre("[k a]", "[k b]", "(nil)"));
   EXPECT_EQ(client_.Do({"KEYS", "*"}), "[]");
+}
+
+TEST_F(ExpiredPush, OneThatWasLoggedAsAPatchIsGivenWhole) {
+  const std::string job(100, 'j');
+  Tenant& waiter = Block({"BRPOP", "k", "1"});
+  cluster_.machine(3).runtime().Pause();
+  Pipeline(
+      {{"MULTI"}, {"RPUSH", "k", job}, {"PEXPIRE", "k", "1"}, {"RPUSH", "k", "last"}, {"EXEC"}});
+  world_.RunFor(20ms);
+  Flush();
+  Resume();
+  EXPECT_EQ(waiter.Receive(), "[k last]");
 }
 
 TEST_F(ExpiredPush, WhatIsLeftIsForNoLaterClient) {

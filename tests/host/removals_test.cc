@@ -250,6 +250,29 @@ TEST_P(WorkersAtTheQuota, CanStart) {
               testing::HasSubstr("its limit"));
 }
 
+TEST_P(WorkersAtTheQuota, OneBlocksPopIsNoExcuseForTheNextInItsPipeline) {
+  laptop_.network().conditions().split_chance = 0;
+  Tenant client(cluster_, laptop_, 0);
+  const std::vector<Command> blocks{
+      {"MULTI"}, {"LPOP", "list"}, {"EXEC"}, {"MULTI"}, {"SET", "new", std::string(2000, 'v')},
+      {"EXEC"}};
+  for (const Command& command : blocks) client.Send(command);
+  std::vector<std::string> replies;
+  while (replies.size() < blocks.size()) replies.push_back(client.Receive());
+  EXPECT_THAT(replies, testing::ElementsAre("OK", "QUEUED", "[" + Member(0) + "]", "OK", "QUEUED",
+                                            testing::HasSubstr("its limit")));
+}
+
+TEST_P(WorkersAtTheQuota, AddNothingToAValueByAPatch) {
+  SetQuota(0);
+  ASSERT_EQ(Do({"SET", "grown", std::string(2000, 'v')}), "OK");
+  SetQuota(1);
+  // The first write stores no more than there is, and gives the second a base.
+  ExpectRefused({"EVAL",
+                 "redis.call('SET', 'grown', ARGV[1]) redis.call('APPEND', 'grown', ARGV[2])", "0",
+                 std::string(2000, 'w'), std::string(500, 'a')});
+}
+
 TEST_P(WorkersAtTheQuota, AreNotThoseWhoPutBackWhatTheyTake) {
   for (const std::string needless :
        {"redis.call('ZADD', 'spare', 0, 'm') redis.call('ZREM', 'spare', 'm')",

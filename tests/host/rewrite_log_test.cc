@@ -1,4 +1,4 @@
-#include "host/rewrite_log.h"
+#include "host/reports/rewrite_log.h"
 
 #include <gmock/gmock.h>
 

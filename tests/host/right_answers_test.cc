@@ -277,6 +277,21 @@ TEST_F(RightAnswers, ACommandThatCannotBeServedIsRefusedAloneInItsPipeline) {
   }
 }
 
+TEST_F(RightAnswers, SoIsOneThatCouldNeverFitInMemory) {
+  Options options = cluster_.OptionsOf(0);
+  options.request_bytes = 8 * kMiB;
+  cluster_.machine(0).Kill();
+  cluster_.Start(0, options);
+  ASSERT_TRUE(cluster_.Settle());
+  for (int i = 1; i <= 100; ++i) {
+    ASSERT_EQ(cluster_.Do(0, {"RPUSH", "long", std::string(100'000, 'v')}), std::to_string(i));
+  }
+  EXPECT_THAT(
+      Pipeline(Connect(0),
+               {{"INCR", "a"}, {"SORT", "long", "ALPHA", "STORE", "sorted"}, {"INCR", "a"}}),
+      ::testing::MatchesRegex("1, -ERR it needs more than this database's share.*, 2"));
+}
+
 TEST_F(RightAnswers, WritesBehindAnAuthThatCouldNotBeCheckedDoNotGoToTheOldDatabase) {
   world_.consensus().SetDown(true);
   EXPECT_THAT(Pipeline(client_, {{"AUTH", "other", "secret"}, {"SET", "k", "other's"}}),

@@ -92,7 +92,7 @@ class OneSlowHostTest : public SlowHostTest,
   const std::size_t host = std::get<std::size_t>(GetParam());
   Duration usual{};
 };
-INSTANTIATE_TEST_SUITE_P(PrimaryAndBackup, OneSlowHostTest,
+INSTANTIATE_TEST_SUITE_P(PrimaryAndFollower, OneSlowHostTest,
                          testing::Combine(testing::Values(0, 2), testing::Bool()));
 
 TEST_P(OneSlowHostTest, ByItsDisk) {

@@ -25,7 +25,7 @@ TEST(StuckDisk, APrimaryIsLeftThoughNobodyWrites) {
   cluster.ExpectFilled(1, 2000, "kept");
 }
 
-TEST(StuckDisk, ABackupKeepsNoDeletedValueOnTheOthers) {
+TEST(StuckDisk, AFollowerKeepsNoDeletedValueOnTheOthers) {
   Cluster cluster;
   ASSERT_EQ(cluster.Do(0, {"SET", "k", "top-secret"}), "OK");
   cluster.world().RunFor(Cluster::kInterval / 2);

@@ -115,6 +115,7 @@ TEST_F(Subscribers, OneIsClosedIfALeapOfTheOnlyClockHasEndedItsSubscription) {
   EXPECT_EQ(again.Receive(), "[message news heard]");
 }
 
+// The fault comes as soon as the subscription is stored, before its host has heard so.
 class NewSubscribers : public Subscribers, public ::testing::WithParamInterface<Format> {
  protected:
   Tenant& BeginToSubscribe() {

@@ -97,7 +97,7 @@ TEST_P(TwinLease, OneThatIsStartedASecondTimeWaitsOutTheLeaseOfTheOriginal) {
   world.RunFor(100ms);
   ASSERT_EQ(cluster.Record().config.epoch, epoch);
 
-  // The original is being read, so it keeps its leases up. Then it stops hearing its backups.
+  // The original is being read, so it keeps its leases up. Then it stops hearing its followers.
   cluster.Start(kTwin, copy);
   ASSERT_TRUE(world.RunUntil([&] {
     if (replication::Primary* const primary = cluster.replica(0).primary()) primary->OnGlanced();

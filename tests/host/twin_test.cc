@@ -68,7 +68,7 @@ TEST_P(TwinTest, AWriteThatItLedOutlivesItAndTheFrozenPrimary) {
   EXPECT_EQ(cluster.Do(0, {"GET", "key"}), "new");
 }
 
-TEST_P(TwinTest, AWriteThatItBackedIsNotMissedByTheFrozenBackup) {
+TEST_P(TwinTest, AWriteThatItBackedIsNotMissedByTheFrozenFollower) {
   cluster.machine(1).runtime().Pause();
   StartTwinOf(1);
   world.RunFor(15s);
@@ -84,7 +84,7 @@ TEST_P(TwinTest, AWriteThatItBackedIsNotMissedByTheFrozenBackup) {
 }
 
 TEST_P(TwinTest, APrimaryThatIsCutOffFromItReadsNothingStale) {
-  // The host hears its backups late, and so keeps their leases for as long as it can.
+  // The host hears its followers late, and so keeps their leases for as long as it can.
   sim::World::Cut(cluster.machine(0), cluster.machine(kTwin));
   cluster.machine(0).consensus().conditions().reachable = false;
   StartTwinOf(0);

@@ -21,7 +21,7 @@ inline admin::DatabaseView WellDatabase(std::size_t number, const std::vector<No
   for (const NodeName& host : hosts) {
     view.record.holders.push_back({host, kNow - 24h});
     view.replicas[host] = {
-        .role = host::Role::kBackup, .bytes = kDatabaseBytes, .purged_through = kNow - 24h};
+        .role = host::Role::kFollower, .bytes = kDatabaseBytes, .purged_through = kNow - 24h};
   }
   host::ReplicaReport& primary = view.replicas[hosts[0]];
   primary.role = host::Role::kPrimary;

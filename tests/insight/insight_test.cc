@@ -47,6 +47,11 @@ TEST_F(Insight, AWellFleetHasNothingToReport) {
   EXPECT_THAT(Doctor(survey), IsEmpty());
 }
 
+TEST_F(Insight, AHostWhoseIndexesDoNotFitIsToldWhatCacheItNeeds) {
+  survey.hosts[1].report->wanted_cache_bytes = 12 * std::uint64_t{kGiB};
+  EXPECT_THAT(Doctor(survey).at(0).what, HasSubstr("needs a cache of 12"));
+}
+
 TEST_F(Insight, ACatchUpEndsWithItsLastTurnUnlessThePoolIsSlower) {
   for (admin::DatabaseView& view : survey.databases) {
     MakeOverdue(view);

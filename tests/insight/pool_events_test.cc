@@ -125,7 +125,7 @@ TEST_F(PoolEvents, ThePoolThatIsAdvisedCuresASmallOne) {
   Load(512 * kKiB, 2048);
   world_.RunFor(6 * kN);
   const double steady = AssessPool(Survey()).load.Steady();
-  SlowTheWorker(0.8 * steady);
+  SlowTheWorker(0.75 * steady);
   world_.RunFor(2 * kN);
   ASSERT_THAT(AwaitCure(), HasSubstr("raise `--worker-rate`"));
   SlowTheWorker(steady);

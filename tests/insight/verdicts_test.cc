@@ -3,8 +3,10 @@
 
 #include "admin/backup.h"
 #include "admin/erasing.h"
+#include "admin/splitting.h"
 #include "insight/demand.h"
 #include "insight/doctor.h"
+#include "insight/splits.h"
 #include "insight/why.h"
 #include "tests/admin/rig.h"
 
@@ -25,6 +27,22 @@ insight::Health HealthOf(Rig& rig) {
 std::vector<Finding> Why(Rig& rig, const std::string& name) {
   const Survey survey = rig.Must(SurveyAround(rig.admin(), name));
   return insight::Explain(survey.databases.front(), survey).findings;
+}
+
+TEST(Verdicts, ASlotIsTooHotOnlyIfItWouldBeByItself) {
+  Rig rig;
+  rig.Must(ChangePartitions(rig.admin(), "acme", {.automatic = true}));
+  const Survey survey = rig.Must(SurveyAround(rig.admin(), "acme"));
+  const auto judge = [&](double cores, host::SlotSample slots) {
+    const HotPartition hot{survey.databases.front().record.id, cores, slots};
+    return insight::FindHotSlots(Wholes(survey.databases).front(), {&hot, 1});
+  };
+  EXPECT_THAT(
+      judge(0.9, {1000, 7629, 800}),
+      Contains(Field(&Finding::what, testing::StartsWith("Slot 7629 is too hot: it gets 80%"))));
+  EXPECT_THAT(judge(0.9, {1000, 7629, 300}), Not(About("slot-too-hot")));
+  EXPECT_THAT(judge(0.9, {3, 7629, 3}), Not(About("slot-too-hot")));
+  EXPECT_THAT(judge(0.9, {}), Not(About("slot-too-hot")));
 }
 
 TEST(Verdicts, AFileThatIsDamagedOnEveryReplicaIsNamedByEveryReport) {

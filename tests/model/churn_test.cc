@@ -27,6 +27,11 @@ TEST(Churn, ShorterRetentionMeansMoreMerges) {
   EXPECT_GT(day, 5 * month);
 }
 
+TEST(Churn, ALargeFamilyThatIsKeptForADayIsMergedLittleOverTwice) {
+  const Churn churn = Follow(LifeOf({.ttl = 24h}, 100 * kGiB, 100, kWeek), kGiB, kWeek);
+  EXPECT_LT(churn.merged / 7, 2.4);
+}
+
 TEST(Churn, OverwritesHaveASliceReclaimedOnceEnoughOfItIsDead) {
   EXPECT_FALSE(ChurnOf({TimesAWeek(0.3)}).reclaimed_after);
   const Duration after = ChurnOf({TimesAWeek(4)}).reclaimed_after.value_or(kWeek);

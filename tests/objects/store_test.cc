@@ -26,6 +26,27 @@ Bytes Text(std::string text) { return Bytes(std::move(text)); }
 
 // `loop` runs a task to its end.
 template <class Loop>
+void CheckReservations(Loop& loop, ObjectStore& store) {
+  const Bytes data = Text("more than a reservation's bytes");
+  const auto reserve = [&] { return Must(loop.Run(store.Reserve("r/x"))).value_or("filled"); };
+  const std::string deleted = reserve();
+  const std::vector<Object> listed = Must(loop.Run(store.List("r"))).objects;
+  ASSERT_EQ(listed.size(), 1);
+  EXPECT_TRUE(listed[0].name.starts_with("x.") ||
+              listed[0].size_bytes == ObjectStore::kReservationBytes);
+  Must(loop.Run(store.Delete("r/" + listed[0].name)));
+  EXPECT_THAT(loop.Run(store.Fill("r/x", deleted, data)), FailsWith(ErrorKind::kNotFound, "r/x"));
+  EXPECT_THAT(Must(loop.Run(store.List("r"))).objects, IsEmpty());
+
+  reserve();  // As if its answer were lost.
+  const std::string latest = reserve();
+  EXPECT_THAT(loop.Run(store.Fill("r/x", deleted, data)), FailsWith(ErrorKind::kNotFound, "r/x"));
+  Must(loop.Run(store.Fill("r/x", latest, data)));
+  EXPECT_EQ(reserve(), "filled");
+  EXPECT_EQ(Must(loop.Run(store.Get("r/x"))), data);
+}
+
+template <class Loop>
 void CheckContract(Loop& loop, ObjectStore& store) {
   EXPECT_THAT(Must(loop.Run(store.List(""))).objects, IsEmpty());
   EXPECT_THAT(loop.Run(store.Get("a/absent")), FailsWith(ErrorKind::kNotFound, "a/absent"));
@@ -60,6 +81,7 @@ void CheckContract(Loop& loop, ObjectStore& store) {
     return store.Put("many/" + many[i].name, Text("x"));
   })));
   EXPECT_EQ(Must(loop.Run(store.List("many"))).objects, many);
+  CheckReservations(loop, store);
 }
 
 TEST(ObjectNames, CannotLeaveTheirFolderOrNeedEscaping) {
@@ -165,6 +187,32 @@ TEST_F(RealStore, OnlyTheStoresOwnWordMakesAnObjectAbsentOrAListingWhole) {
   EXPECT_TRUE(Must(runtime.Run(store->KeepsVersions())));
 }
 
+// Bug 25.41.
+TEST_F(RealStore, AWrongRegionAndAnExpiredTokenGetTheirRemedies) {
+  os::HttpResponse reply{.status = 301};
+  os::HttpServer server(runtime,
+                        [&](os::HttpRequest) -> Task<os::HttpResponse> { co_return reply; });
+  Must(server.Listen(*network, address));
+  const auto store = Open("s3://bucket");
+  EXPECT_THAT(runtime.Run(store->Get("a")), FailsWith(ErrorKind::kInvalid, "AWS_REGION"));
+  reply = {.status = 400, .body = "<Error><Code>ExpiredToken</Code></Error>"};
+  EXPECT_THAT(runtime.Run(store->Get("a")), FailsWith(ErrorKind::kInvalid, "fresh credentials"));
+}
+
+TEST_F(RealStore, NoProxyIsTakenFromTheEnvironment) {
+  os::HttpServer server(
+      runtime, [](os::HttpRequest) -> Task<os::HttpResponse> { co_return {.body = "direct"}; });
+  Must(server.Listen(*network, address));
+  // NOLINTBEGIN(concurrency-mt-unsafe): no request is under way.
+  setenv("http_proxy", ("http://" + FreeAddress()).c_str(), 1);
+  unsetenv("no_proxy");
+  unsetenv("NO_PROXY");
+  const Result<Bytes> got = runtime.Run(Open("s3://bucket")->Get("a"));
+  unsetenv("http_proxy");
+  // NOLINTEND(concurrency-mt-unsafe)
+  EXPECT_EQ(got.value_or(Bytes()), Text("direct"));
+}
+
 TEST_F(RealStore, ACancelledRequestHangsUp) {
   std::unique_ptr<os::End> silent;
   const auto listener = Must(
@@ -234,7 +282,7 @@ struct SeaweedFs : RealStore {
 // One test, since the server takes seconds to start.
 TEST_F(SeaweedFs, KeepsTheContractAndNamesWhatIsWrong) {
   const std::optional<os::fs::path> program = os::FindProgram("weed");
-  if (!program) GTEST_SKIP() << "SeaweedFS is not installed: see packaging/install-seaweedfs";
+  if (!program) GTEST_SKIP() << "SeaweedFS is not installed: see packaging/install-servers";
   Start(*program);
   CheckContract(runtime, *Open("s3://bucket/some/folder"));
   EXPECT_THAT(Must(runtime.Run(Open("s3://bucket")->List(""))).folders, ElementsAre("some"));

@@ -126,6 +126,14 @@ TEST_F(CustodyTest, NoneIsRenamedOverOne) {
                 kOther);
 }
 
+TEST_F(CustodyTest, ASecondNameIsNoStranger) {
+  Do(disk->Link("segment-1", "segment-2"));
+  Do(disk->List(""));
+  Do(disk->Remove("segment-1"));
+  EXPECT_EQ(Must(ReadFile(node / "segment-2")), kOwn);
+  Do(disk->Remove("segment-2"));
+}
+
 TEST_F(CustodyTest, AStrangerIsNotRemoved) {
   ExpectRefused(Later([&] { return disk->Remove("segment-1"); }), "segment-1", kOther);
 }
@@ -220,6 +228,29 @@ TEST_F(CustodyTest, NorAreItsOwnCallsWhenTheyOverlap) {
     runtime.Run(WhenAll(std::move(calls)));
   }
   Do(disk->CheckInPlace());
+}
+
+TEST_F(DiskTest, ManyReadsAtOnceAreRightInThePageCacheOrPastIt) {
+  std::string all;
+  for (int i = 0; all.size() < 100'000; ++i) all += std::to_string(i);
+  Put("f", all);
+  for (const std::uint64_t memory_bytes : {std::uint64_t{0}, MemoryBytes()}) {
+    disk.reset();
+    disk = Must(OpenDisk(runtime, folder() / "a" / "node", {}, {}, memory_bytes));
+    const auto file = Do(disk->Open("f"));
+    // More than a ring holds. The last ones reach past the end.
+    std::vector<Task<Result<Bytes>>> reads;
+    for (std::size_t at = 0; at < all.size(); at += 101) {
+      reads.push_back(file->Read(at, 5000, Lane::kRead));
+    }
+    for (std::size_t at = 0; const Result<Bytes>& bytes : runtime.Run(WhenAll(std::move(reads)))) {
+      ASSERT_EQ(bytes.value().view(), all.substr(std::exchange(at, at + 101), 5000));
+    }
+    EXPECT_EQ(runtime.Run(file->TryRead(runtime, 1, 3)),
+              runtime.ring() != nullptr ? std::optional(Bytes("123")) : std::nullopt);
+    EXPECT_EQ(runtime.Run(file->TryRead(runtime, all.size() - 1, 2)), std::nullopt);
+    EXPECT_EQ(disk->OldestCalls().prompt, Duration{});
+  }
 }
 
 TEST_F(DiskTest, ReadsWhatWasWritten) {

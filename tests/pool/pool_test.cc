@@ -222,7 +222,9 @@ TEST_F(PoolTest, ASectionIsTouchedAtItsVeryEdges) {
 
 TEST_F(PoolTest, AnUntouchedRunStaysOnItsHostWhichChecksAndCopiesIt) {
   const Worker& worker = StartWorker(AddMachine());
-  const Bytes file = table::Build(Incompressible(30'000));
+  const Bytes file = table::Build(
+      Incompressible(30'000),
+      table::Writer(table::Style{Compression::kLz4}, table::kBlockBytes, kNewestFormat));
   const auto rewrite = [&](const Input& input) {
     return Do({{kDb, schedule::Share::kRewrite}, {table::Plan::Kind::kRewrite}, {{input}}});
   };

@@ -27,6 +27,24 @@ TEST(Namesakes, TheBackupsAndCopiesOfAnEarlierOneAreNamed) {
   EXPECT_THAT(elsewhere.backups, testing::SizeIs(1));
 }
 
+TEST(Namesakes, EachPartitionNamesThemAndWhatTheArchiveHasOfTheirCopies) {
+  catalog::Database first = Record(1, "acme", 7);
+  catalog::Database erased = Record(4, "trial", 7);
+  first.dropped = erased.dropped = true;
+  catalog::Database staging = Record(2, "staging", 7);
+  catalog::Database partition = Record(3, "acme:1", 8);
+  partition.partition = {.first = DbId{5}, .number = 1};
+  staging.holders = partition.holders = {{"host-0"}};
+  Kinship kinship;
+  for (const auto* record : {&first, &erased, &staging, &partition}) kinship.Add(*record);
+  kinship.Add(catalog::Backup{7, "acme", "a folder"});
+  kinship.Add(Archived{.id = erased.id});
+  const Elsewhere elsewhere = kinship.Of(partition);
+  EXPECT_THAT(elsewhere.copies, testing::ElementsAre("staging"));
+  EXPECT_THAT(elsewhere.backups, testing::SizeIs(1));
+  EXPECT_THAT(elsewhere.archived, testing::SizeIs(1));
+}
+
 TEST(Namesakes, SoIsItsTemplate) {
   catalog::Database first = Record(1, "acme", 7);
   first.dropped = true;

@@ -6,6 +6,7 @@
 
 #include "os/files.h"
 #include "os/process.h"
+#include "rdb/crc64.h"
 #include "tests/os/fixture.h"
 #include "tests/rdb/snapshot.h"
 
@@ -37,8 +38,10 @@ TEST_P(Samples, HoldWhatTheirServerSaidHoweverTheyAreCut) {
 }
 
 TEST_P(Samples, AreTheSameOnceWrittenAgain) {
-  const std::string written = Must(Snapshot::Of(bytes)).Written(Writer::Fields::kMayExpire);
-  EXPECT_EQ(Must(Snapshot::Of(written)).Lines(), held);
+  for (const auto version : {Writer::Version::kRedis74, Writer::Version::kValkey9}) {
+    const std::string written = Must(Snapshot::Of(bytes)).Written(version);
+    EXPECT_EQ(Must(Snapshot::Of(written)).Lines(), held);
+  }
 }
 
 TEST_P(Samples, AreRefusedIfCutShortOrDamaged) {
@@ -60,7 +63,7 @@ std::string File(const std::string& records) {
 TEST(Rdb, NamesWhatItCannotTake) {
   EXPECT_THAT(Snapshot::Of(""), FailsWith(ErrorKind::kInvalid, "not an RDB file"));
   EXPECT_THAT(Snapshot::Of("\x1f\x8b a gzip file"), FailsWith(ErrorKind::kInvalid, "unpack"));
-  EXPECT_THAT(Snapshot::Of("REDIS0099"), FailsWith(ErrorKind::kTooNew, "99"));
+  EXPECT_THAT(Snapshot::Of("REDIS0099\x63\x01k"), FailsWith(ErrorKind::kTooNew, "type 99"));
   EXPECT_THAT(Snapshot::Of("REDIS0006"), FailsWith(ErrorKind::kInvalid, "before Redis 5"));
   EXPECT_THAT(Snapshot::Of(File("") + "*1\r\n"), FailsWith(ErrorKind::kInvalid, "append-only"));
   EXPECT_THAT(
@@ -70,6 +73,28 @@ TEST(Rdb, NamesWhatItCannotTake) {
   EXPECT_THAT(Snapshot::Of(File("\x16\x03old")), FailsWith(ErrorKind::kTooNew, "type 22"));
   EXPECT_THAT(Snapshot::Of(File("\0\x03one\x81\0\0\0\xff\0\0\0\0"s)),
               FailsWith(ErrorKind::kInvalid, "the limit is 1048576 (at byte 23, in key 'one'"));
+}
+
+TEST(Rdb, ReadsKnownTypesUnderANewVersion) {
+  const std::string file = File("\0\x01k\x01v"s);
+  for (const std::string header : {"REDIS0017", "VALKEY081"}) {
+    EXPECT_EQ(Must(Snapshot::Of(header + file.substr(header.size()))).Lines(),
+              Must(Snapshot::Of(file)).Lines());
+  }
+  for (const char version : {17, 81}) {
+    std::string payload = "\0\x01v"s + version + '\0';
+    const std::uint64_t checksum = Crc64(payload);
+    for (int shift = 0; shift < 64; shift += 8) payload += static_cast<char>(checksum >> shift);
+    EXPECT_TRUE(IsSoundPayload(payload));
+  }
+}
+
+TEST(Rdb, PassesOverTheMarkThatEndsATransferAndNothingElse) {
+  const std::string mark(40, 'c');
+  EXPECT_TRUE(Snapshot::Of(File("") + mark, 7));
+  for (const std::string& more :
+       {mark.substr(1), mark + "c", mark.substr(1) + "*", mark + "*1\r\n"})
+    EXPECT_THAT(Snapshot::Of(File("") + more), FailsWith(ErrorKind::kInvalid, "more follows"));
 }
 
 TEST(Rdb, TellsOfWhatItPassesOver) {
@@ -86,7 +111,7 @@ TEST(Rdb, ARealServerLoadsWhatIsWritten) {
   const std::string program = os::FindProgram("redis-server").value();
   const os::TemporaryFolder folder = Must(os::TemporaryFolder::Create("neap-rdb"));
   const Snapshot original = Must(Snapshot::Of(Sample("redis-7.0.rdb")));
-  const std::string written = original.Written(Writer::Fields::kLasting);
+  const std::string written = original.Written(Writer::Version::kCommon);
   Must(os::WritePrivateFile(folder.path() / "dump.rdb", written));
 
   // It checks every collection as it loads it, and saves them as it stops.

@@ -41,11 +41,16 @@ class Snapshot final : public Sink {
     return snapshot;
   }
 
-  [[nodiscard]] std::string Written(Writer::Fields fields) const {
-    Writer writer(fields);
+  [[nodiscard]] std::string Written(Writer::Version version) const {
+    Writer writer(version);
     std::string bytes;
     for (const auto& [key, items, entries, summary, groups] : values) {
-      writer.BeginKey(key, items.size() + entries.size());
+      const auto expires = [](const auto& item) { return item.field_expires_ms.has_value(); };
+      if (std::ranges::any_of(items, expires)) {
+        NEAP_CHECK(writer.BeginExpiringHash(key, items.size()));
+      } else {
+        writer.BeginKey(key, items.size() + entries.size());
+      }
       for (const auto& item : items)
         writer.Add({item.bytes, item.field_value, item.score, item.field_expires_ms});
       for (const auto& [id, words] : entries) NEAP_CHECK(writer.AddEntry(id, words));

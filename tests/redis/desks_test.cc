@@ -1,5 +1,6 @@
 // A client can't tell whether its connection is on the loop or at a desk.
 #include <fmt/format.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -10,6 +11,8 @@
 
 namespace neap::redis {
 namespace {
+
+using testing::HasSubstr;
 
 constexpr RigOptions kRestless{.max_desks = 3, .restless = true};
 constexpr Duration kLimit = 20s;
@@ -68,6 +71,31 @@ TEST(Desks, RepliesAreThoseOfTheLoopAlone) {
     EXPECT_EQ(restless.server.counters().commands, plain.server.counters().commands) << seed;
     EXPECT_EQ(restless.server.counters().buffered_bytes, 0) << seed;
   }
+}
+
+TEST(Desks, CommandstatsCountsEachCallOnceAndForItsOwnTenant) {
+  Rig rig(kRestless);
+  Wire wire(rig, "acme");
+  for (int i = 0; i < 2000; ++i) {
+    wire.Send("GET k\r\nTTL k\r\nget j\r\n");
+    rig.world.RunFor(1ms);
+    if (i % 20 != 0) continue;
+    wire.Send("SET k v\r\nMULTI\r\nINCR n\r\nEXEC\r\nSCAN 0\r\nGET\r\nNOPE\r\nTIME\r\n");
+    wire.Send(
+        "MULTI\r\nINCR n\r\nPING\r\nEXEC\r\nAUTH other secret\r\nDEL k\r\nAUTH acme secret\r\n");
+  }
+  rig.world.RunFor(3s);
+  EXPECT_GT(rig.server.desk_counters().commands, 0);
+  const std::string stats = wire.Exchange("INFO commandstats\r\n");
+  const std::map<std::string, int> expected{{"get", 4000},  {"ttl", 2000}, {"set", 100},
+                                            {"multi", 200}, {"incr", 200}, {"exec", 200},
+                                            {"scan", 100},  {"time", 100}, {"ping", 100}};
+  for (const auto& [name, calls] : expected)
+    EXPECT_THAT(stats, HasSubstr(fmt::format("cmdstat_{}:calls={},usec=", name, calls)));
+  EXPECT_THAT(stats, Not(AnyOf(HasSubstr("cmdstat_del"), HasSubstr("nope"))));
+  EXPECT_THAT(wire.Exchange("INFO\r\n"), Not(HasSubstr("cmdstat")));
+  EXPECT_THAT(Wire(rig, "other").Exchange("INFO all\r\n"),
+              AllOf(HasSubstr("cmdstat_del:calls=100,"), Not(HasSubstr("cmdstat_get"))));
 }
 
 // Reads until the connection is at a desk.
@@ -178,6 +206,28 @@ TEST(Desks, TheReadsAtBothEndsOfAPipelineStayAtTheDesk) {
   wire.Send(reads + "SET k 1\r\nGET k\r\nSET k 22\r\n" + reads);
   EXPECT_TRUE(wire.Take().ends_with(":0\r\n+OK\r\n$1\r\n1\r\n+OK\r\n:2\r\n:2\r\n:2\r\n:2\r\n"));
   EXPECT_EQ(rig.acme().reads, reads_on_loop + 1);
+}
+
+TEST(Desks, ReadsThatComeWhileAWriteCommitsStayAtTheDesk) {
+  Rig rig({.max_desks = 1});
+  rig.laptop.network().conditions().split_chance = 0;
+  rig.host.runtime().SetLoad(0.9);
+  const Readers crowd(rig, "other", 8);
+  Wire wire(rig, "acme");
+  while (rig.server.desk_counters().connections < 9) {
+    wire.Send("STRLEN k\r\nSTRLEN k\r\nSTRLEN k\r\nSTRLEN k\r\n");
+    rig.world.RunFor(1ms);
+  }
+  rig.world.RunFor(10ms);
+  rig.acme().delay = 20ms;
+  const std::size_t reads_on_loop = rig.acme().reads;
+  for (const char* command : {"SET k 1\r\n", "GET k\r\n", "STRLEN k\r\n"}) {
+    wire.Send(command);
+    rig.world.RunFor(3ms);
+  }
+  rig.acme().delay = 0ms;
+  EXPECT_TRUE(wire.Take().ends_with(":0\r\n+OK\r\n$1\r\n1\r\n:1\r\n"));
+  EXPECT_EQ(rig.acme().reads, reads_on_loop);
 }
 
 TEST(Desks, OneThatIsStuckGetsNoMoreConnections) {

@@ -8,8 +8,10 @@
 #include <utility>
 #include <vector>
 
+#include "engine/patch.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
+#include "redis/cursors.h"
 
 namespace neap::redis {
 
@@ -110,7 +112,7 @@ class MemoryTransaction final : public engine::Transaction {
                                               std::string /*ticket*/) override {
     engine::Tallies tallies;
     for (const FamilyIndex family : families) {
-      std::uint64_t& keys = tallies.keys.emplace_back();
+      std::uint64_t& keys = tallies.families.emplace_back().keys;
       for (engine::Tally tally{.next = ""}; tally.next; keys += tally.keys) {
         NEAP_CO_LET(tally, co_await Count(family, *tally.next));
       }
@@ -128,6 +130,14 @@ class MemoryTransaction final : public engine::Transaction {
     Delete(family, name.second);
     database_.values[std::move(name)] = std::move(value);
     written_bytes_ += entry.value.size();
+  }
+
+  bool Patch(FamilyIndex family, const table::Entry& entry, std::string_view base) override {
+    const auto found = database_.values.find({family, std::string(entry.key)});
+    if (found == database_.values.end() || found->second.bytes.data() != base.data()) return false;
+    const std::optional<std::string> value = engine::Patched(base, entry.value);
+    if (value) Put(family, {entry.key, *value, entry.expiry, false, entry.typed});
+    return value.has_value();
   }
 
   void Delete(FamilyIndex family, std::string_view key) override {
@@ -177,7 +187,8 @@ class MemoryTransaction final : public engine::Transaction {
 // Has the databases "acme" and "other". Their time stands still until a test moves it.
 class MemoryBackend final : public Backend {
  public:
-  explicit MemoryBackend(io::Runtime& runtime) : runtime_(runtime) {}
+  MemoryBackend(io::Runtime& runtime, tenancy::Shares& shares)
+      : runtime_(runtime), cursors_(runtime, shares) {}
 
   Task<Result<std::unique_ptr<Tenant>>> LogIn(std::string database, std::string password) override {
     if (database == out_of_reach) co_return Fail(ErrorKind::kUnavailable, "nobody answers");
@@ -192,7 +203,10 @@ class MemoryBackend final : public Backend {
     co_return databases.at(database).whereabouts;
   }
 
-  Task<Result<std::string>> ListClientsElsewhere(DbId /*id*/) override { co_return ""; }
+  Task<Result<std::string>> ListClientsElsewhere(DbId /*id*/, ClientQuery /*query*/) override {
+    co_return "";
+  }
+  [[nodiscard]] Cursors& cursors() override { return cursors_; }
 
   // Only "acme" is led here.
   [[nodiscard]] std::optional<Glanced> Glance(DbId db, const Batch& batch,
@@ -202,7 +216,7 @@ class MemoryBackend final : public Backend {
     MemoryDatabase copy = databases.at("acme");
     MemoryTransaction transaction(copy, now);
     if (!Execute(batch, transaction, out).RunAtOnce().value()) return std::nullopt;
-    return runtime_.random().Chance(0.2) ? Glanced{} : Glanced{1};
+    return runtime_.random().Chance(0.2) ? Glanced{} : Glanced{1, db};
   }
   // A few are refused, as when a primary steps down.
   void Confirm(DbId /*db*/, std::uint64_t /*mark*/, Instant /*right_until*/,
@@ -228,11 +242,19 @@ class MemoryBackend final : public Backend {
     [[nodiscard]] DbId id() const override { return IdOf(name_); }
     [[nodiscard]] const std::string& name() const override { return name_; }
     [[nodiscard]] std::size_t families() const override { return MemoryDatabase::kFamilies; }
+    [[nodiscard]] std::uint64_t max_bytes() const override { return 0; }
+    Task<Result<std::uint64_t>> Measure() override { co_return 0; }
     [[nodiscard]] Login login() const override { return {}; }
     [[nodiscard]] bool revoked() const override { return false; }
     [[nodiscard]] bool dropped() const override { return false; }
 
     Task<Result<>> Refresh() override { co_return {}; }
+    [[nodiscard]] bool LeadsHere(PartitionIndex /*partition*/) const override {
+      return name_ == "acme";
+    }
+    Task<Result<Leader>> FindLeader(PartitionIndex partition) override {
+      co_return Leader{"primary", database_.whereabouts.primary, LeadsHere(partition), true};
+    }
 
     Task<Result<>> Run(const Batch& batch, std::string& out, Caller* /*caller*/) override {
       ++database_.batches;
@@ -240,7 +262,8 @@ class MemoryBackend final : public Backend {
       Result<> outcome = database_.fault ? database_.fault(batch) : Result<>();
       if (!outcome && outcome.error().kind != ErrorKind::kUnknown) co_return outcome;
       MemoryTransaction transaction(database_, backend_.now);
-      NEAP_CO_TRY(co_await Execute(batch, transaction, out));
+      NEAP_CO_TRY(co_await Execute(batch, transaction, out,
+                                   {.cursors = &backend_.cursors_, .whole = id()}));
       transaction.Commit();
       if (transaction.waited) co_await io::Sleep(backend_.runtime_, 100ms);
       co_return outcome;
@@ -253,6 +276,7 @@ class MemoryBackend final : public Backend {
   };
 
   io::Runtime& runtime_;
+  Cursors cursors_;
 };
 
 }  // namespace neap::redis

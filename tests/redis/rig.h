@@ -37,8 +37,8 @@ struct Rig {
   sim::World world;
   sim::Machine& host = world.AddMachine("host");
   sim::Machine& laptop = world.AddMachine("laptop");
-  MemoryBackend backend{host.runtime()};
   tenancy::Shares shares;
+  MemoryBackend backend{host.runtime(), shares};
   Server server;
 };
 

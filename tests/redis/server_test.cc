@@ -79,29 +79,33 @@ TEST(Scan, ACursorIsGoodOnlyForItsTenantAndFamily) {
 TEST(Cursors, ForgetUsedOnesFirstAndNeverForAnotherTenant) {
   Rig rig;
   Cursors cursors(rig.host.runtime(), rig.shares);
-  cursors.Save("acme", {1, 0, "slow"}, DbId{1});
-  cursors.Save("other", {2, 0, "quiet"}, DbId{2});
+  const DbId acme{1};
+  const DbId other{2};
+  const std::array shares{rig.shares.Of("acme", acme), rig.shares.Of("other", other)};
+  cursors.Save(acme, {1, 0, "slow"});
+  cursors.Save(other, {2, 0, "quiet"});
   const std::string key(kKiB, 'k');
   for (std::uint64_t cursor = 10; cursor < 5000; ++cursor) {
-    cursors.Save("acme", {cursor, 0, key}, DbId{1});
-    ASSERT_TRUE(cursors.Use(DbId{1}, 0, cursor));
+    cursors.Save(acme, {cursor, 0, key});
+    ASSERT_TRUE(cursors.Use(acme, 0, cursor));
   }
-  EXPECT_FALSE(cursors.Use(DbId{1}, 0, 10));
-  EXPECT_EQ(cursors.Use(DbId{1}, 0, 1), "slow");
-  EXPECT_EQ(cursors.Use(DbId{2}, 0, 2), "quiet");
+  EXPECT_FALSE(cursors.Use(acme, 0, 10));
+  EXPECT_EQ(cursors.Use(acme, 0, 1).value_or(Bookmark{}).next_key, "slow");
+  EXPECT_EQ(cursors.Use(other, 0, 2).value_or(Bookmark{}).next_key, "quiet");
 
   rig.world.RunFor(Cursors::kLifetime + 1s);
-  cursors.Save("acme", {3, 0, ""}, DbId{1});
-  EXPECT_FALSE(cursors.Use(DbId{2}, 0, 2));
+  cursors.Save(acme, {3, 0, ""});
+  EXPECT_FALSE(cursors.Use(other, 0, 2));
 }
 
 TEST(Cursors, AreOfNoUseToALaterDatabaseWithTheSameName) {
   Rig rig;
   Cursors cursors(rig.host.runtime(), rig.shares);
-  cursors.Save("acme", {1, 0, "half-way"}, DbId{1});
-  cursors.Save("acme", {2, 0, "own"}, DbId{2});
+  const std::array shares{rig.shares.Of("acme", DbId{1}), rig.shares.Of("acme", DbId{2})};
+  cursors.Save(DbId{1}, {1, 0, "half-way"});
+  cursors.Save(DbId{2}, {2, 0, "own"});
   EXPECT_FALSE(cursors.Use(DbId{2}, 0, 1));
-  EXPECT_EQ(cursors.Use(DbId{2}, 0, 2), "own");
+  EXPECT_EQ(cursors.Use(DbId{2}, 0, 2).value_or(Bookmark{}).next_key, "own");
 }
 
 TEST(Pipeline, KeepsItsOrderAcrossManyBatchesAndLargeReplies) {

@@ -41,6 +41,23 @@ TEST(Staffing, DesksFollowTheirWorkBothWays) {
   EXPECT_EQ(After(100, staffing, {}), 0);
 }
 
+TEST(Staffing, DesksThatQueueForCoresAreClosedUntilThereIsRoomAgain) {
+  Staffing staffing(8);
+  ASSERT_EQ(Settle(staffing, 20), 8);
+  EXPECT_EQ(After(30, staffing, {0.9, 4, 1e6, 100, 0.5}), 8);
+  EXPECT_EQ(After(30, staffing, {0.9, 4, 1e6, 100, 3}), 2);
+  EXPECT_EQ(After(30, staffing, {0.9, 2, 1e6, 100, 0}), 2);
+  EXPECT_EQ(Settle(staffing, 20), 8);
+}
+
+TEST(Staffing, RecentCrowdingDoesNotDelayTheFirstDesks) {
+  Staffing staffing(3);
+  ASSERT_EQ(Settle(staffing, 20), 3);
+  ASSERT_EQ(After(3, staffing, {0.9, 2, 1e6, 100, 1}), 2);
+  ASSERT_EQ(After(25, staffing, {}), 0);
+  EXPECT_EQ(After(2, staffing, kBusyLoop), 1);
+}
+
 TEST(Staffing, ThereAreNoMoreDesksThanConnections) {
   Staffing staffing(32);
   ASSERT_EQ(After(2, staffing, kBusyLoop), 1);

@@ -46,7 +46,7 @@ class Player {
       rig_.backend.now += std::chrono::milliseconds(std::stoi(object));
     } else if (verb == "failover") {
       ++acme.mark.epoch;
-      std::swap(acme.whereabouts.primary, acme.whereabouts.backups[0]);
+      std::swap(acme.whereabouts.primary, acme.whereabouts.followers[0]);
       rig_.world.RunFor(1s);
     } else if (verb == "fail") {  // none, growth, writes or all; then refused, quota or unknown
       std::string how;
@@ -81,8 +81,9 @@ TEST_P(Transcript, Matches) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Redis, Transcript,
-                         testing::Values("expiry", "faults", "handshake", "ranges", "scripts",
-                                         "sentinel", "streams", "strings", "transactions"),
+                         testing::Values("expiring_fields", "expiry", "faults", "handshake",
+                                         "ranges", "scripts", "sentinel", "streams", "strings",
+                                         "transactions"),
                          [](const auto& test) { return std::string(test.param); });
 
 }  // namespace

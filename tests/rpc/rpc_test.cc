@@ -88,6 +88,7 @@ class RpcTest : public testing::Test {
   Dialer dialer{a.runtime(), a.network()};
 };
 
+// Bug 15.30.
 TEST_F(RpcTest, AnAnswerThatHoldsItsOwnChannelStillEndsWithTheServer) {
   std::weak_ptr<Channel> accepted;
   service.handlers.On<Unheard>([&](Channel& channel, Unheard) -> Task<Result<Done>> {

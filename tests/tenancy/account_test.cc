@@ -66,6 +66,13 @@ TEST_F(Accounts, LargeClaimsWaitInOrderAndSmallOnesPassThem) {
   EXPECT_TRUE(world_.Run(granted.Get()));
 }
 
+TEST_F(Accounts, ATransactionThatCouldNeverFitIsNotToldToTryAgain) {
+  Tab tab(shares_.Of("acme"));
+  EXPECT_FALSE(tab.Take(300 * kMiB));
+  EXPECT_FALSE(world_.Run(tab.AwaitMemory()));
+  EXPECT_TRUE(tab.outgrown());  // The router makes the refusal final by this.
+}
+
 TEST_F(Accounts, ATransactionThatStarvesHoldsNothingWhileItWaitsForMore) {
   Claim others = Take("acme", Use::kWork, 250 * kMiB);
   Tab tab(shares_.Of("acme"));

@@ -84,6 +84,41 @@ TEST_F(TakingTurns, AGreedyTenantRestsOnlyWhileANeighbourIsWriting) {
   EXPECT_GT(time_flood(), beside_idle);  // But it ends, though the write does not.
 }
 
+TEST_F(TakingTurns, ASliceGrowsWithTheNeighboursWorkUpToALimit) {
+  const auto work = [&](int turns) {
+    for (int i = 0; i < turns; ++i) {
+      quiet_.ChargeNow(10 * kOperationCost);
+      world_.RunFor(1ms);
+    }
+  };
+  EXPECT_TRUE(greedy_.Admit());
+  work(10);
+  EXPECT_EQ(Slice(), Turns::kSharedSlice + (800 * kOperationCost));
+  world_.RunFor(1ms);
+  EXPECT_EQ(Slice(), Turns::kSharedSlice);
+  work(500);
+  EXPECT_EQ(Slice(), Turns::kSharedSlice + Turns::kMostSlack);
+}
+
+TEST_F(TakingTurns, AFloodGainsNothingFromAQuietNeighbour) {
+  EXPECT_TRUE(quiet_.Admit());
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_EQ(Slice(), Turns::kSharedSlice);
+    quiet_.ChargeNow(10 * kOperationCost);
+    world_.RunFor(1ms);
+  }
+}
+
+TEST_F(TakingTurns, OneFloodDoesNotLengthenAnothersSlices) {
+  EXPECT_TRUE(greedy_.Admit());
+  quiet_.ChargeNow(Turns::kSharedSlice);
+  for (int i = 0; i < 100; ++i) {
+    world_.RunFor(1ms);
+    while (quiet_.Admit()) quiet_.Charge(kOperationCost);
+    ASSERT_EQ(Slice(), Turns::kSharedSlice);
+  }
+}
+
 TEST_F(TakingTurns, WorkThatWasSuspendedIsAdmittedAgain) {
   Pace pace(greedy_);
   EXPECT_FALSE(pace.Exceeds(Turns::kLoneSlice));

@@ -1,7 +1,7 @@
 // What the simulated operator does about a folder that its host refuses. Few seeds get there.
 #include <gtest/gtest.h>
 
-#include "host/label.h"
+#include "host/custody/label.h"
 #include "torture/cluster.h"
 #include "torture/invariants.h"
 #include "torture/tracer.h"

@@ -10,24 +10,30 @@ import subprocess
 import sys
 from pathlib import Path
 
+from .archive import archive
 from .availability import AVAILABILITY_CASES
 from .cold import COLD_CASES
 from .confirming import CONFIRMING_CASES
+from .copies import COPY_CASES
 from .cores import CORE_CASES
 from .data_types import collections
+from .full_host import full_host
 from .full_size import LATENCY_CASES, idle_purge
 from .harness import BenchmarkError, Case, Figures, Setting
 from .hour import hour
 from .idle import idle
+from .ingest import INGEST_CASES
 from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
-from .metrics_retention import metrics_retention
+from .metrics_retention import metrics_month, metrics_retention
 from .metrics_sizes import METRICS_SIZE_CASES
 from .mixed import MIXED_CASES
 from .neighbours import NEIGHBOUR_CASES
 from .overwrites import OVERWRITE_CASES
+from .partitions import PARTITION_CASES
+from .peak_faults import PEAK_FAULT_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .shared_log import LOG_CASES
@@ -48,33 +54,44 @@ CASES: dict[str, Case] = {
     "idle": idle,
     "write-amp": write_amp,
     "hour": hour,
+    "full-host": full_host,
     "wide": wide,
+    "archive": archive,
     **MIXED_CASES,
     **COLD_CASES,
     **CORE_CASES,
     **CONFIRMING_CASES,
     **LATENCY_CASES,
+    **COPY_CASES,
     "idle-purge": idle_purge,
     **LARGE_TENANT_CASES,
     **OVERWRITE_CASES,
+    **PARTITION_CASES,
+    **INGEST_CASES,
     **LOG_CASES,
     **METRICS_FLEET_CASES,
     **METRICS_SIZE_CASES,
     "metrics-retention": metrics_retention,
+    "metrics-month": metrics_month,
     **REWRITE_CASES,
     **AVAILABILITY_CASES,
     **LIMPING_CASES,
+    **PEAK_FAULT_CASES,
     **TENANT_CASES,
     **NEIGHBOUR_CASES,
     **OPERATOR_CASES,
 }
 
-GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES],
-          "mixed": [*MIXED_CASES], "cold": [*COLD_CASES],
+GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*PEAK_FAULT_CASES],
+          "mixed": [*MIXED_CASES], "cold": [*COLD_CASES], "pace": [*COPY_CASES],
+          "partitions": [*PARTITION_CASES],
+          "ingest": [*INGEST_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
+LONG = ["hour", "full-host"]  # These run only by name, and once.
+
 # With no work at all, p99 drifts by a fifth between windows.
-RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | {"hour": 1}
+RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | dict.fromkeys(LONG, 1)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -122,7 +139,7 @@ def print_table(name: str, runs: list[Figures]) -> None:
 def main() -> None:
     arguments = parse_arguments()
     build = arguments.build.resolve()
-    for name in arguments.cases or [name for name in CASES if name != "hour"]:
+    for name in arguments.cases or [name for name in CASES if name not in LONG]:
         runs = []
         count = arguments.runs or RUNS[name]
         for run in range(count):

@@ -16,12 +16,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from .cluster import cpu_seconds
+from .cluster import Cluster, cpu_seconds
 from .cores import (CORES, compared, cores, for_each_tenant, give_each_its_own, labelled, neap,
                     started_on)
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 from .load import Dataset, Ingredient, Load, load_on, running_load
-from .memory_group import evict, memory_group
+from .memory_group import MemoryGroup, evict, memory_group
 from .peers import KVROCKS, kept_kvrocks, tunings
 from .usage import file_sizes, read_bytes
 
@@ -94,6 +94,19 @@ def time_reads(setting: Setting, load: Load, data: Data, pid: int,
     return figures | {"a lone MGET of 100: p50 (ms)": alone["p50_ms"]}
 
 
+def restart_in(group: MemoryGroup, cluster: Cluster) -> None:
+    """Its first host comes back with nothing cached."""
+    cluster.kill("host-0")
+    evict(Path(cluster.node("host-0")["dir"]))
+    # `neap up` wrote sizes that suit the machine. Without them, the host goes by its cgroup.
+    config = cluster.dir / "config" / "host-0.toml"
+    config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
+    with started_on(cores(0, CORES)), group.entered():
+        cluster.up()
+    give_each_its_own([host["pid"] for host in cluster.nodes("host")], CORES)
+    cluster.wait_until_settled()
+
+
 def time_neap(setting: Setting, data: Data) -> Figures:
     progress("Neap")
     with memory_group(MEMORY_BYTES) as group, \
@@ -102,15 +115,7 @@ def time_neap(setting: Setting, data: Data) -> Figures:
         fill(load, data)
         for_each_tenant(cluster, TENANTS, "purge", "--wait")
         figures = stored(setting, sum(one["bytes"] for one in cluster.json("db", "list")))
-        cluster.kill("host-0")
-        evict(Path(cluster.node("host-0")["dir"]))
-        # `neap up` wrote sizes that suit the machine. Without them, the host goes by its cgroup.
-        config = cluster.dir / "config" / "host-0.toml"
-        config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
-        with started_on(cores(0, CORES)), group.entered():
-            cluster.up()
-        give_each_its_own([host["pid"] for host in cluster.nodes("host")], CORES)
-        cluster.wait_until_settled()
+        restart_in(group, cluster)
         return figures | time_reads(setting, load, data, cluster.node("host-0")["pid"])
 
 

@@ -1,6 +1,6 @@
 """What it costs to have every request confirmed, with hosts side by side and 1 ms apart.
 
-One host leads every database, on 8 cores. Its backups have 3 each, and the clients 14. Set
+One host leads every database, on 8 cores. Its followers have 3 each, and the clients 14. Set
 NEAP_READS_BY_LEASE=true to compare. These cases need 32 cores.
 """
 

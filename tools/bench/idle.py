@@ -56,8 +56,8 @@ def idle(setting: Setting) -> Figures:
             load.take("fill")
             load.take("disconnect")
             progress("flushing, and going idle")
-            with ThreadPoolExecutor(8) as threads:
-                list(threads.map(lambda name: cluster.neap("db", "purge", name), names))
+            with ThreadPoolExecutor(32) as threads:
+                list(threads.map(lambda name: cluster.neap("db", "purge", name, "--wait"), names))
             time.sleep(SETTLE_S)
             full = idle_cost(cluster)
 

@@ -37,6 +37,7 @@ class Shape:
     bytes_an_interval: int = 1_600_000_000  # That the large tenant writes.
     retention: float = 4  # In intervals.
     intervals: int = 5  # After one to warm up.
+    tls: bool = False
 
     def live_bytes(self, name: str) -> int:
         return int(self.retention * self.bytes_an_interval) // (1 if name == LARGE else 1600)
@@ -123,11 +124,13 @@ class Fleet:
 def running_fleet(shape: Shape, setting: Setting) -> Iterator[Fleet]:
     """Its tenants are at their steady sizes, and keep writing and checking."""
     with (running_cluster(setting, "--workers", WORKERS, "--interval", f"{shape.interval_s}s",
-                          "--slice-size", f"{shape.slice_bytes >> 10}KiB") as cluster,
+                          "--slice-size", f"{shape.slice_bytes >> 10}KiB",
+                          *["--tls"] * shape.tls) as cluster,
           ThreadPoolExecutor(max_workers=64) as threads):
         cluster.neap("db", "create", LARGE, *SMALL, "--password", PASSWORD)
         tenants = [MetricsTenant(name, cluster.addresses(), shape.live_bytes(name),
-                                 shape.retention * shape.interval_s, setting.seed)
+                                 shape.retention * shape.interval_s, setting.seed,
+                                 str(cluster.authority) if shape.tls else None)
                    for name in [LARGE, *SMALL]]
         progress("filling")
         list(threads.map(MetricsTenant.fill, tenants))

@@ -25,6 +25,7 @@ class MetricsTenant:
     live_bytes: int
     retention_s: float
     seed: int
+    authority: str | None = None  # Its certificate's file, if the hosts use TLS.
 
     def __post_init__(self) -> None:
         points = self.live_bytes // VALUE_BYTES
@@ -40,7 +41,10 @@ class MetricsTenant:
 
     def connect(self) -> redis.Redis:
         address = self.random.choice(self.addresses)
-        return redis.Redis.from_url(f"redis://{self.name}:{PASSWORD}@{address}", socket_timeout=10)
+        login = f"{self.name}:{PASSWORD}@{address}"
+        url = (f"rediss://{login}?ssl_ca_certs={self.authority}" if self.authority
+               else f"redis://{login}")
+        return redis.Redis.from_url(url, socket_timeout=10)
 
     def key(self, point: Point) -> str:
         return "series:{:06}:{:08}".format(point[0], point[1] + self.ticks_kept)

@@ -1,6 +1,6 @@
-"""What a short retention costs the pool and the hosts, on workers with no cap.
+"""What retention costs the pool and the hosts, on workers with no cap.
 
-It asks nothing that version 0.1 can't answer, so `--build` may name that.
+`metrics-retention` asks nothing that version 0.1 can't answer, so `--build` may name that.
 """
 
 import statistics
@@ -9,10 +9,13 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
 from .harness import Figures, Setting
-from .metrics_fleet import LARGE, Shape, running_fleet
+from .metrics_fleet import LARGE, SMALL, Shape, running_fleet
 from .metrics_load import MetricsTenant
 
 SHAPE = Shape(interval_s=120, retention=0.15, intervals=2)
+# A month, where the interval stands for a week.
+MONTH = Shape(interval_s=180, slice_bytes=64 << 20, bytes_an_interval=140_000_000,
+              retention=30 / 7, tls=True)
 READ_GAP_S = 0.01
 
 
@@ -57,4 +60,25 @@ def metrics_retention(setting: Setting) -> Figures:
                 statistics.mean(size for _, size in looks) / SHAPE.live_bytes(LARGE),
             "read p50 (ms)": 1000 * percentiles[49],
             "read p99 (ms)": 1000 * percentiles[98],
+        }
+
+
+def metrics_month(setting: Setting) -> Figures:
+    """The pool's work for a month's retention, beside the simulator's figure. 20 minutes."""
+    periodic = sum(map(MONTH.live_bytes, [LARGE, *SMALL])) / MONTH.interval_s
+    with running_fleet(MONTH, setting) as fleet:
+        *_, first = fleet.looks(1)
+        cpu_s = fleet.cluster.cpu_seconds("worker")
+        *_, last = fleet.looks(MONTH.intervals)
+        counted = last.counted_bytes - first.counted_bytes
+        large = fleet.tenants[0]
+        return {
+            "the pool's work over periodic rewrites alone":
+                counted / (last.time - first.time) / periodic,
+            "the same, simulated": fleet.simulated_load() / periodic,
+            "input for each of the workers' CPU-seconds (MB)":
+                counted / (fleet.cluster.cpu_seconds("worker") - cpu_s) / 1e6,
+            "how far the writer fell behind (s)":
+                max(0, time.time() - large.origin - large.next_tick * large.tick_s),
+            "answers checked": sum(one.checked for one in fleet.tenants),
         }

@@ -108,7 +108,7 @@ def highest_sustained(setting: Setting, cluster: Cluster, load: Load,
                       mix: list[Ingredient]) -> Window:
     """Climbs by short probes until two in a row miss, then descends until a whole interval holds.
 
-    The descent starts above the best probe, so that one unlucky probe does not decide it.
+    The descent starts from a whole interval that missed, so that unlucky probes do not decide it.
     """
     warm = time.monotonic() + INTERVAL_S * setting.scale
     rate, best, misses = float(FIRST_RATE), float(FIRST_RATE), 0
@@ -122,12 +122,19 @@ def highest_sustained(setting: Setting, cluster: Cluster, load: Load,
     while (left_s := warm - time.monotonic()) > 0:
         offer(cluster, load, mix, best / 2, max(left_s, 1))
     rate, seconds = best * 1.35, INTERVAL_S * setting.scale
+    held: Window | None = None
+    missed = False
     while rate >= LEAST_RATE:
         wait_for_purges(cluster)
         window = offer(cluster, load, mix, rate, seconds)
         if window.sustained:
-            return window
-        rate *= 0.9 if window.outcome["seconds"] > seconds / 4 else 0.8
+            held = window
+            rate *= 1.35
+        else:
+            missed = True
+            rate *= 0.9 if window.outcome["seconds"] > seconds / 4 else 0.8
+        if held and missed and (window.sustained or rate <= held.rate):
+            return held
     raise BenchmarkError(f"not even {LEAST_RATE:,} requests a second were sustained")
 
 

@@ -11,12 +11,15 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/partitions.h"
 #include "admin/proof.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/dashboard/files.h"
 #include "cli/dashboard/listings.h"
+#include "cli/dashboard/matches.h"
 #include "cli/operate/insight_output.h"
+#include "cli/operate/top.h"
 #include "insight/doctor.h"
 #include "os/address.h"
 #include "os/credentials.h"
@@ -28,6 +31,7 @@ namespace {
 using admin::DatabaseView;
 
 constexpr std::size_t kTokenBytes = 16;
+constexpr std::uint32_t kBusiestShown = 5;
 constexpr std::size_t kListedOnAPage = 20;
 // However many pages are open, the fleet is left alone for about four fifths of the time. The rest
 // goes by its size, since a look that took long may have met the very fault that is to be shown.
@@ -82,42 +86,6 @@ Json HostsJson(const admin::Survey& survey) {
   return hosts;
 }
 
-// The worst first.
-enum class State : std::uint8_t {
-  kUnavailable,
-  kDamaged,
-  kSlowed,
-  kLate,
-  kAtQuota,
-  kDegraded,
-  kCatchingUp,
-  kDropped,
-  kServing
-};
-constexpr std::array kStateNames = {"unavailable", "damaged",     "slowed",  "late",   "at quota",
-                                    "degraded",    "catching up", "dropped", "serving"};
-
-const char* NameOf(State state) { return kStateNames.at(static_cast<std::size_t>(state)); }
-
-// All that it is in, as the tiles count them. The first is the one to show.
-std::vector<State> StatesOf(const DatabaseView& view) {
-  const insight::Purge purge = insight::PurgeOf(view);
-  std::vector<State> states;
-  const auto add = [&](State state, bool is_so) {
-    if (is_so) states.push_back(state);
-  };
-  add(State::kUnavailable, !view.serving() && !view.record.dropped);
-  add(State::kDamaged, view.Damaged());
-  add(State::kSlowed, view.engine() != nullptr && !view.engine()->why_slowed.empty());
-  add(State::kLate, purge == insight::Purge::kLate);
-  add(State::kAtQuota, view.QuotaState() == DatabaseView::Quota::kRefusing);
-  add(State::kDegraded, view.serving() && view.LiveCopies() < view.record.wanted.size());
-  add(State::kCatchingUp, purge == insight::Purge::kCatchingUp);
-  add(State::kDropped, view.record.dropped);
-  add(State::kServing, states.empty());
-  return states;
-}
-
 // Returns if this process stands still, when every call that it has made seems to time out.
 Task<> AwaitStall(io::Runtime& runtime) {
   for (Uptime before = runtime.Now();; before = runtime.Now()) {
@@ -161,6 +129,7 @@ class Dashboard {
       if (file.path == path)
         co_return {.content_type = std::string(file.type), .body = std::string(file.text)};
     }
+    if (path == "top") co_return AsResponse(co_await Top());
     if (path != "fleet" && path != "search" && path != "why")
       co_return {.status = 404, .body = "No such page.\n"};
     // A search is answered from the last look, so typing waits only for the hosts of one page.
@@ -168,6 +137,14 @@ class Dashboard {
     if (fleet_) (*fleet_)["current_for_s"] = ToSeconds(current_until_ - cluster_.runtime().Now());
     if (!fleet_ || path == "fleet") co_return AsResponse(fleet_);
     co_return AsResponse(co_await (path == "search" ? Search(query) : Why(query["name"])));
+  }
+
+  Task<Result<Json>> Top() {
+    const Semaphore::Permit alone = co_await watching_.Acquire();
+    if (cluster_.runtime().Now() < next_watch_) co_return top_;
+    top_ = (co_await admin::WatchTop(cluster_, 1s, kBusiestShown)).map(TopJson);
+    next_watch_ = cluster_.runtime().Now() + kLeastRest;
+    co_return top_;
   }
 
   Task<> Look() {
@@ -208,29 +185,12 @@ class Dashboard {
                    {"hosts", HostsJson(survey)}};
   }
 
-  // An exact match comes first, then those in trouble, then the largest.
   std::vector<DbId> Match(Query& query) const {
-    const std::string part = absl::AsciiStrToLower(query["name"]);
-    const std::string& host = query["host"];
-    const auto in_state = [&wanted = query["state"]](State state) {
-      return wanted.empty() || wanted == NameOf(state) ||
-             (wanted == "in trouble" && state != State::kServing);
-    };
-    std::vector<std::tuple<bool, State, std::int64_t, const DatabaseView*>> matches;
-    for (const DatabaseView& view : survey_.databases) {
-      const std::string name = absl::AsciiStrToLower(view.record.name);
-      if (name.find(part) == std::string::npos) continue;
-      if (!host.empty() && !Holds(view.record, host)) continue;
-      const std::vector<State> states = StatesOf(view);
-      if (std::ranges::none_of(states, in_state)) continue;
-      matches.emplace_back(name != part, states.front(),
-                           -static_cast<std::int64_t>(view.TotalBytes().value_or(view.Bytes())),
-                           &view);
-    }
-    std::ranges::sort(matches);
     std::vector<DbId> ids;
-    ids.reserve(matches.size());
-    for (const auto& [inexact, state, order, view] : matches) ids.push_back(view->record.id);
+    for (const dashboard::Match& match :
+         dashboard::Search(survey_.databases, {query["name"], query["host"], query["state"]})) {
+      ids.push_back(WholeId(match.whole.front().record));
+    }
     return ids;
   }
 
@@ -248,44 +208,37 @@ class Dashboard {
                  {"first", first},
                  {"last", last},
                  {"databases", Json::array()}};
-    std::vector<State> states;
-    std::vector<Task<DatabaseView>> proving;
+    // Another look may replace the survey meanwhile, so each row takes copies of its views.
+    std::vector<Task<Json>> rows;
     for (const DbId id : std::span(matches).subspan(first, last - first)) {
-      const auto view = std::ranges::find(survey_.databases, id,
-                                          [](const DatabaseView& one) { return one.record.id; });
-      if (view == survey_.databases.end()) continue;
-      states.push_back(StatesOf(*view).front());
-      proving.push_back(admin::Prove(cluster_, *view));
+      std::vector<DatabaseView> views;
+      std::ranges::copy_if(survey_.databases, std::back_inserter(views),
+                           [id](const DatabaseView& view) { return WholeId(view.record) == id; });
+      if (!views.empty()) rows.push_back(Row(std::move(views)));
     }
-    const std::vector<DatabaseView> listed = co_await WhenAll(std::move(proving));
-    for (std::size_t i = 0; i < listed.size(); ++i) {
-      const DatabaseView& view = listed[i];
-      const auto age = [&](Instant time) {
-        return time == purge::kUnknown ? Json() : Json(ToSeconds(view.asked - time));
-      };
-      const catalog::PurgeProof last_proved =
-          view.Account().LastProved().value_or(catalog::PurgeProof{});
-      json["databases"].push_back(
-          {{"name", view.record.name},
-           {"state", NameOf(states[i])},
-           {"primary", view.record.config.primary},
-           {"bytes", view.TotalBytes() ? Json(view.TotalBytes().value_or(0)) : Json()},
-           {"purge_age_s", age(view.PurgedThrough())},
-           {"last_proved_age_s", age(last_proved.purged_through)}});
-    }
+    json["databases"] = co_await WhenAll(std::move(rows));
     co_return json;
   }
 
+  Task<Json> Row(std::vector<DatabaseView> views) {
+    const std::string_view state = dashboard::WorstState(Wholes(views).front());
+    views = co_await admin::Prove(cluster_, std::move(views));
+    co_return dashboard::RowJson({Wholes(views).front(), state});
+  }
+
   Task<Result<Json>> Why(const std::string& name) {
-    const DatabaseView* const found = admin::FindIn(survey_, name);
-    if (found == nullptr)
+    std::vector<DatabaseView> found = admin::FindIn(survey_, name);
+    if (found.empty())
       co_return Fail(ErrorKind::kNotFound, "there is no database named '{}'", name);
-    const DatabaseView view = co_await admin::Prove(cluster_, *found);
-    co_return WhyOf(view, survey_).json;
+    found = co_await admin::Prove(cluster_, std::move(found));
+    co_return WhyOf(name, found, survey_).json;
   }
 
   admin::Cluster& cluster_;
   const std::string root_;
+  Semaphore watching_{1};
+  Result<Json> top_;
+  Uptime next_watch_{};
   Semaphore looking_{1};
   bool looked_ = false;
   Uptime next_look_{};

@@ -17,6 +17,7 @@ const byId = (id) => document.getElementById(id);
 let chosen = null;  // The database being explained.
 let page = 0;
 let listing = 0;  // Names the order that the first page was cut from.
+let watching = null;  // The request for the busiest tenants, while there is one.
 let expiry = null;  // Greys the figures out, unless newer ones come first.
 
 const known = (figure, format) => (figure === null ? "unknown" : format(figure));
@@ -78,6 +79,18 @@ function showHosts(hosts) {
   const picked = byId("host").value;
   fill(byId("host"), [option("", "On any host"), ...hosts.map((host) => option(host.name, host.name))]);
   byId("host").value = hosts.some((host) => host.name === picked) ? picked : "";
+}
+
+// The hosts watch for a second, so the rest of the page does not wait for this.
+async function showTop() {
+  const { databases = [], missing_hosts: missing = [], error } = await get("top").catch((why) => ({ error: why }));
+  const p99 = (seconds) => (seconds === null ? "–" : duration(seconds));
+  const note = databases.length > 0 ? "In the last second, by the processor time that they took." : "No tenant is connected.";
+  byId("top-note").textContent = error ? `Unknown: ${error.message}` : note + (missing.length > 0 ? ` Hosts that are left out, for lack of an answer: ${count(missing.length)}.` : "");
+  fill(byId("top"), rows(["Tenant", "Requests/s", "In/s", "Out/s", "CPU", "Connections", "Refusals/s", "Read p99", "Write p99"], databases.map((one) => [
+    one.name, count(Math.round(one.requests_per_s)), size(one.received_bytes_per_s), size(one.sent_bytes_per_s), percent(one.cpu_cores),
+    count(one.connections), count(Math.round(one.refusals_per_s)), p99(one.read_p99_s), p99(one.write_p99_s),
+  ])));
 }
 
 async function showWhy() {
@@ -146,6 +159,7 @@ async function refresh() {
   const until = performance.now() + 1000 * fleet.current_for_s;
   clearTimeout(expiry);
   expiry = setTimeout(() => byId("error").hidden && showError(old), until - performance.now());
+  watching ??= showTop().finally(() => { watching = null; });
   showTiles(fleet);
   drawCharts(fleet);
   showHosts(fleet.hosts);

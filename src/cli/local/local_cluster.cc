@@ -16,7 +16,7 @@
 #include "cli/output.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/service.h"
-#include "host/label.h"
+#include "host/custody/label.h"
 #include "os/etcd.h"
 #include "os/files.h"
 #include "os/http_client.h"

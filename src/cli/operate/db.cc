@@ -1,6 +1,8 @@
 // cli/operate/db.cc: the `neap db` commands that create, change and erase databases.
+#include "admin/archiving.h"
 #include "admin/creating.h"
 #include "admin/erasing.h"
+#include "admin/loss_plan.h"
 #include "admin/placing.h"
 #include "admin/proof.h"
 #include "admin/salvage.h"
@@ -13,6 +15,7 @@
 #include "cli/operate/all_stopped.h"
 #include "cli/operate/insight_output.h"
 #include "cli/operate/operating.h"
+#include "cli/operate/partition_flags.h"
 #include "cli/operate/pool_load.h"
 #include "cli/operate/receipt.h"
 
@@ -35,16 +38,24 @@ Declared<Options> AddNamed(CLI::App& db, const std::string& name, const std::str
 
 struct CreateOptions : OperatingOptions {
   admin::CreateRequest request;
+  admin::PartitionsChange partitions;
 
-  [[nodiscard]] Result<> Check() const { return admin::CheckRequest(request); }
+  [[nodiscard]] Result<> Check() const {
+    NEAP_TRY(CheckFlags(partitions));
+    return admin::CheckRequest(request);
+  }
 };
 
 Task<Result<Outcome>> Create(admin::Cluster& cluster, const CreateOptions& options) {
+  admin::CreateRequest request = options.request;
+  request.automatic = options.partitions.automatic.value_or(false);
+  request.partitions = request.automatic ? 1 : options.partitions.count;
+  request.partition_bytes = options.partitions.partition_bytes;
   std::vector<admin::Created> created;
-  const Result<> result = co_await admin::CreateDatabases(cluster, options.request, created);
+  const Result<> result = co_await admin::CreateDatabases(cluster, request, created);
   if (created.empty()) NEAP_CO_TRY(result);
-  std::ranges::sort(created, {},
-                    [](const admin::Created& one) -> auto& { return one.record.name; });
+  std::ranges::sort(
+      created, {}, [](const admin::Created& one) -> auto& { return one.record.name; });
 
   Json json = Json::array();
   Table table({"NAME", "PRIMARY", "CLIENT ADDRESS", "PASSWORD"});
@@ -83,11 +94,13 @@ void AddCreate(CLI::App& db) {
                      "Otherwise each gets a generated one, shown once");
   AddSettingsFlags(command, request.settings);
   command.add_flag("--if-not-exists", request.if_not_exists, "Skip names that are taken");
+  AddPartitionFlags(command, options.partitions);
   AddTimeoutFlag(command, options);
 }
 
 struct SetOptions : NamedOptions {
   admin::DatabaseChange change;
+  admin::PartitionsChange partitions;
   std::optional<std::string> password;
   bool generate_password = false;
   bool all = false;
@@ -100,7 +113,8 @@ struct SetOptions : NamedOptions {
     if (change.overlap > 0s)
       return Fail(ErrorKind::kInvalid, "--overlap needs --password or --generate-password");
     if (change.settings != admin::SettingsChange{} || change.replicas || change.unpin ||
-        !change.add_families.empty() || change.default_ttl || change.max_ttl)
+        !change.add_families.empty() || change.default_ttl || change.max_ttl ||
+        change.archived.has_value() || partitions != admin::PartitionsChange{})
       return {};
     return Fail(ErrorKind::kInvalid, "name something to set");
   }
@@ -139,6 +153,7 @@ Task<Result<Outcome>> SetAll(admin::Cluster& cluster, const SetOptions& options)
 Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   admin::DatabaseChange change = options.change;
   admin::Password password;
+  const bool splits = options.partitions != admin::PartitionsChange{};
   if (options.password || options.generate_password) {
     NEAP_CO_LET(password, admin::MakePassword(options.password, cluster.runtime().random()));
     change.password = password.hash;
@@ -146,6 +161,12 @@ Task<Result<Outcome>> Set(admin::Cluster& cluster, const SetOptions& options) {
   if (options.all) co_return co_await SetAll(cluster, options);
   NEAP_CO_LET(const std::string cost,
               co_await WeighChange(cluster, options.name, change.settings, options.yes));
+  // It comes first, since it may take long, and a generated password is shown only at the end.
+  if (splits) {
+    NEAP_CO_TRY(admin::CheckChange(cluster, change));
+    NEAP_CO_TRY(co_await AgreeToSplit(cluster, options.name, options.partitions, options.yes));
+    NEAP_CO_TRY(co_await admin::ChangePartitions(cluster, options.name, options.partitions));
+  }
   NEAP_CO_LET(auto record, co_await admin::ChangeDatabase(cluster, options.name, change));
   std::string done = fmt::format("Changed {}.", options.name);
   if (change.replicas) done += fmt::format(" Its replicas are on {}.", Join(record.wanted));
@@ -169,8 +190,10 @@ void AddSet(CLI::App& db) {
       command
           .add_flag("--generate-password", options.generate_password, "A new, generated password")
           ->excludes(password);
+  AddPartitionFlags(command, options.partitions);
   command.add_flag("--all", options.all, "Every database, instead of one")
-      ->excludes(command.get_option("NAME")->required(false), password, generate);
+      ->excludes(command.get_option("NAME")->required(false), password, generate, "--partitions",
+                 "--partition-size");
   AddList(command, "--add-family", options.change.add_families,
           "New column families, after the others")
       ->allow_extra_args(false)
@@ -190,6 +213,10 @@ void AddSet(CLI::App& db) {
   AddDuration(command, "--overlap", options.change.overlap,
               "How long the old password keeps working")
       ->default_str("0s");
+  command.add_flag_function(
+      "--archive,!--no-archive",
+      [change = &options.change](std::int64_t count) { change->archived = count > 0; },
+      "Put it back in the cluster's archive, or leave it out");
   command.add_flag("--unpin", options.change.unpin, "Let balancing undo an earlier `db move`");
   AddYesFlag(command, options.yes);
 }
@@ -207,14 +234,16 @@ Task<Result<Outcome>> Move(admin::Cluster& cluster, const MoveOptions& options) 
 
 struct PurgeOptions : NamedOptions {
   bool wait = false;
+  bool archive = false;
   ReceiptFile receipt;
 };
 
 Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options) {
   NEAP_CO_TRY(CheckCanWrite(options.receipt));
-  NEAP_CO_LET(
-      const admin::Purge purge,
-      co_await admin::PurgeDatabase(cluster, options.name, options.wait || options.receipt));
+  NEAP_CO_LET(admin::Purge purge,
+              co_await admin::PurgeDatabase(cluster, options.name,
+                                            options.wait || options.receipt || options.archive));
+  if (options.archive) NEAP_CO_TRY(co_await admin::PurgeArchive(cluster, purge));
   const std::string time = FormatTime(purge.requested);
   std::string text =
       purge.done()
@@ -224,17 +253,19 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
                         options.name, time);
   if (!purge.elsewhere.empty()) text += "That data may still lie elsewhere:\n";
   for (const std::string& clause : purge.elsewhere.Clauses()) text += "  " + clause + "\n";
+  text += purge.elsewhere.OperatorsWord();
   co_return Outcome{WithPurged({{"name", options.name},
                                 {"requested", TimeJson(purge.requested)},
                                 {"done", purge.done()},
                                 {"elsewhere", ElsewhereJson(purge.elsewhere)}},
-                               purge.view),
+                               purge.Whole()),
                     std::move(text), WritePurgeReceipt(options, options.receipt, purge)};
 }
 
 struct DropOptions : NamedOptions {
   bool yes = false;
   bool set_aside = false;
+  bool archive = false;
   ReceiptFile receipt;
 };
 
@@ -243,7 +274,7 @@ Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& o
   std::vector<NodeName> hosts;
   std::vector<NodeName> away;
   for (const admin::DatabaseView& view : found) {
-    for (const auto& [host, replica] : view.replicas) hosts.push_back(host);
+    for (const auto& [host, replica] : view.replicas) AddOnce(hosts, host);
   }
   const bool proved = std::ranges::all_of(found, [](auto& view) { return view.record.dropped; });
   NEAP_CO_TRY(Confirm(
@@ -253,7 +284,7 @@ Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& o
       options.yes));
   for (const admin::DatabaseView& view : found) {
     NEAP_CO_LET(const auto left, co_await admin::DropSetAside(cluster, view.record));
-    for (const catalog::Holder& holder : left.record.holders) away.push_back(holder.host);
+    for (const catalog::Holder& holder : left.record.holders) AddOnce(away, holder.host);
   }
   co_return Outcome{
       {{"name", options.name}, {"still_held_by", away}},
@@ -262,39 +293,47 @@ Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& o
 
 Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) {
   NEAP_CO_TRY(CheckCanWrite(options.receipt));
-  const Result<catalog::Database> latest = co_await cluster.FindLatest(options.name);
+  const Result<admin::Partitions> latest =
+      co_await admin::FindLatestPartitions(cluster, options.name);
   if (options.set_aside ||
       (!options.receipt && !latest && latest.error().kind == ErrorKind::kNotFound)) {
     co_return co_await DropSetAside(cluster, options);
   }
-  NEAP_CO_LET(const catalog::Database record, latest);
-  if (!record.dropped) {
+  NEAP_CO_LET(const admin::Partitions records, latest);
+  const bool dropped = std::ranges::all_of(records, &catalog::Database::dropped);
+  if (!dropped) {
     NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
                         options.yes));
   }
-  NEAP_CO_LET(const admin::DatabaseView view, co_await admin::DropDatabase(cluster, record.id));
-  std::string text =
-      fmt::format("{} {}.\n", record.dropped ? "Already dropped" : "Dropped", options.name);
+  NEAP_CO_LET(const auto views, co_await admin::DropPartitions(cluster, records));
+  if (options.archive) NEAP_CO_TRY(co_await admin::EraseDroppedFromArchive(cluster, options.name));
+  std::string text = fmt::format("{} {}.\n", dropped ? "Already dropped" : "Dropped", options.name);
   std::vector<NodeName> left;
-  for (const catalog::Holder& holder : view.record.holders) {
-    left.push_back(holder.host);
-    if (std::ranges::count(view.away, holder.host) > 0) continue;
+  std::vector<NodeName> away;
+  admin::Partitions after;
+  for (const admin::DatabaseView& view : views) {
+    after.push_back(view.record);
+    for (const catalog::Holder& holder : view.record.holders) AddOnce(left, holder.host);
+    for (const NodeName& host : view.away) AddOnce(away, host);
+  }
+  for (const NodeName& host : left) {
+    if (std::ranges::count(away, host) > 0) continue;
     text += fmt::format(
         "Its data stays in a folder that {} can't use, until that works again or "
         "is given up.\n",
-        holder.host);
+        host);
   }
-  if (!view.away.empty())
-    text +=
-        fmt::format("Its data stays on {} until that returns or is removed.\n", Join(view.away));
+  if (!away.empty())
+    text += fmt::format("Its data stays on {} until that returns or is removed.\n", Join(away));
   NEAP_CO_LET(const purge::Elsewhere elsewhere,
-              co_await admin::LookElsewhere(cluster, view.record));
+              co_await admin::LookElsewhere(cluster, std::move(after)));
   if (!elsewhere.empty()) text += "Its data may still lie elsewhere:\n";
   for (const std::string& clause : elsewhere.Clauses()) text += "  " + clause + "\n";
+  text += elsewhere.OperatorsWord();
   co_return Outcome{
       {{"name", options.name}, {"still_held_by", left}, {"elsewhere", ElsewhereJson(elsewhere)}},
       text,
-      WriteDropReceipt(options, options.receipt, record, view, elsewhere)};
+      WriteDropReceipt(options, options.receipt, records, views, elsewhere)};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {
@@ -374,23 +413,55 @@ struct AcceptLossOptions : NamedOptions {
 };
 
 Task<Result<Outcome>> AcceptLoss(admin::Cluster& cluster, const AcceptLossOptions& options) {
-  NEAP_CO_LET(catalog::Database record, co_await cluster.Find(options.name));
-  const admin::DatabaseView before = co_await admin::View(cluster, std::move(record));
-  NEAP_CO_LET(const NodeName host, admin::ChooseSurvivor(before, options.host));
-  const std::string loss = admin::DescribeLoss(before, host);
+  NEAP_CO_LET(const admin::LossPlan plan,
+              co_await admin::PlanLoss(cluster, options.name, options.host));
+  const auto name_of = [](const catalog::Database& record) {
+    return record.partition
+               ? catalog::PartitionName(catalog::WholeName(record.name), record.partition->number)
+               : record.name;
+  };
+  std::string question;
+  for (const auto& [before, survivor] : plan.leads) {
+    question += fmt::format("let {} lead '{}' with whatever it has:\n{}", survivor,
+                            name_of(before.record), admin::DescribeLoss(before, survivor));
+  }
+  for (const auto& [child, parent] : plan.splits) {
+    question +=
+        fmt::format("split '{}' off '{}' again, which has an older copy of its keys:\n{}",
+                    name_of(child.record), name_of(parent), admin::DescribeReplacement(child));
+  }
+  NEAP_CO_TRY(Confirm(question + "Acknowledged writes that it lacks will be lost for good, even if "
+                                 "the other replicas return",
+                      options.yes));
   NEAP_CO_TRY(
-      Confirm(fmt::format("let {} lead '{}' with whatever it has:\n{}Acknowledged writes that "
-                          "it lacks will be lost for good, even if the other replicas return",
-                          host, options.name, loss),
-              options.yes));
-  NEAP_CO_TRY(
-      ConfirmStopped(admin::MayBeServing(cluster, before), options.all_stopped, kOverruledServeOn));
-  NEAP_CO_LET(const admin::DatabaseView view, co_await admin::AcceptLoss(cluster, before, host));
-  std::string text = fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
-                                 view.record.config.primary, options.name, loss);
-  if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
-  const admin::DatabaseView proved = co_await admin::Prove(cluster, view);
-  co_return Outcome{DatabaseJson(proved), text};
+      ConfirmStopped(admin::MayBeServing(cluster, plan), options.all_stopped, kOverruledServeOn));
+  NEAP_CO_TRY(co_await admin::ReopenSplits(cluster, plan));
+  admin::DatabaseView view;
+  std::string text;
+  for (std::size_t i = 0; i < plan.leads.size(); ++i) {
+    const auto& [before, survivor] = plan.leads[i];
+    Result<admin::DatabaseView> led = co_await admin::AcceptLoss(cluster, before, survivor);
+    if (!led && i > 0)
+      led.error().message +=
+          fmt::format(". The loss in {} was accepted before that", Count(i, "other partition"));
+    NEAP_CO_LET(view, std::move(led));
+    text += fmt::format("{} leads {}. Acknowledged writes may have been lost.\n{}",
+                        view.record.config.primary, name_of(view.record),
+                        admin::DescribeLoss(before, survivor));
+    if (!view.serving()) text += fmt::format("It does not serve yet: {}.\n", view.WhyNotServing());
+  }
+  for (const admin::DatabaseView& child : co_await admin::AwaitSplits(cluster, plan)) {
+    text += fmt::format("{} is split off again. Acknowledged writes may have been lost.\n",
+                        name_of(child.record));
+    if (!child.serving())
+      text += fmt::format("It does not serve yet: {}.\n", child.WhyNotServing());
+  }
+  if (!view.record.partition) {
+    view = co_await admin::Prove(cluster, std::move(view));
+    co_return Outcome{DatabaseJson(view), text};
+  }
+  NEAP_CO_LET(Outcome whole, co_await Done(cluster, view.record, ""));
+  co_return Outcome{std::move(whole.json), text};
 }
 
 }  // namespace
@@ -401,6 +472,8 @@ void AddDbCommands(CLI::App& neap) {
   AddDbViewCommands(db);
   AddSet(db);
   AddDbCopyCommands(db);
+  AddDbRewindCommand(db);
+  AddDbTransferCommands(db);
 
   auto move =
       AddNamed(db, "move", "Make a host the primary, copying the data there if need be", Move);
@@ -414,6 +487,11 @@ void AddDbCommands(CLI::App& neap) {
   // journal/purge-account.md.
   purge.command.add_flag("--wait", purge.options.wait,
                          "Return when deleted data has left every disk, logs included");
+  // This flag and the drop's erase data up to `--keep` sooner. They are off since nothing from
+  // before can then be restored. Turn them on for an erasure that can't wait. See
+  // journal/archive.md.
+  purge.command.add_flag("--archive", purge.options.archive,
+                         "Wait, and erase it from the archive too, with all earlier moments");
   AddReceiptFlag(purge.command, purge.options.receipt);
 
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
@@ -422,6 +500,8 @@ void AddDbCommands(CLI::App& neap) {
   // journal/bugs/1.9-frozen-is-not-absent.md.
   drop.command.add_flag("--set-aside", drop.options.set_aside,
                         "Erase only an earlier database of this name, which the catalog lacks");
+  drop.command.add_flag("--archive", drop.options.archive, "Erase it from the archive too")
+      ->excludes("--set-aside");
   AddReceiptFlag(drop.command, drop.options.receipt)->excludes("--set-aside");
   AddYesFlag(drop.command, drop.options.yes);
 

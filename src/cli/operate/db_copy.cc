@@ -1,15 +1,15 @@
 // cli/operate/db_copy.cc: `neap db clone`, `backup` and `restore`.
-#include <unistd.h>
-
-#include <array>
-#include <climits>
 #include <filesystem>
 
+#include "admin/archive_restore.h"
 #include "admin/backup.h"
 #include "admin/creating.h"
+#include "catalog/partitions.h"
 #include "cli/commands.h"
+#include "cli/moment.h"
 #include "cli/operate/old_expiries.h"
 #include "cli/operate/operating.h"
+#include "cli/stores.h"
 #include "os/disk.h"
 
 namespace neap::cli {
@@ -53,9 +53,16 @@ struct FolderOptions : OperatingOptions {
   std::optional<std::string> password;
   bool yes = false;
   OldExpiriesFlag old_expiries;
+  std::optional<std::string> archived;
+  std::optional<std::string> at;
+  std::optional<std::string> forget;
+  std::string_view required;  // The flags of which it needs one.
 
   [[nodiscard]] Result<> Check() const {
-    NEAP_TRY(catalog::CheckName("database", name));
+    NEAP_TRY(catalog::CheckName("database", catalog::WholeName(name)));
+    if (folder.empty() && !archived && !forget)
+      return Fail(ErrorKind::kInvalid, "{} is required", required);
+    if (at) NEAP_TRY(CheckMoment(*at));
     return admin::CheckPassword(password);
   }
 };
@@ -64,13 +71,25 @@ Result<std::unique_ptr<io::Disk>> OpenFolder(admin::Cluster& cluster, const std:
   return os::OpenDisk(dynamic_cast<os::Runtime&>(cluster.runtime()), folder);
 }
 
-std::string PlaceOf(const std::string& folder) {
-  std::array<char, HOST_NAME_MAX + 1> machine{};
-  gethostname(machine.data(), machine.size() - 1);
-  return fmt::format("{:?} on {}", std::filesystem::canonical(folder).native(), machine.data());
+Task<Result<Outcome>> Forget(admin::Cluster& cluster, std::string name, std::string folder) {
+  const std::filesystem::path path = (std::filesystem::absolute(folder) / "").parent_path();
+  // An export or a backup, each whole or begun, or a lost site's archive.
+  for (const char* const ending : {"", kDraftEnding, "/index", "/owner", "/label"}) {
+    if (std::error_code error; std::filesystem::is_regular_file(path.native() + ending, error))
+      co_return Fail(ErrorKind::kInvalid,
+                     "{} still holds a backup, or part of one: {}{}. Destroy it first", folder,
+                     path.native(), ending);
+  }
+  // One on another machine is given as purges name it.
+  const std::string place = folder.starts_with('"') || IsBucket(folder) ? folder : PlaceOf(path);
+  NEAP_CO_TRY(co_await admin::ForgetBackup(cluster, name, place));
+  co_return Outcome{
+      {{"name", name}, {"place", place}},
+      fmt::format("Noted that the backup of {} at {} has been destroyed.\n", name, place)};
 }
 
 Task<Result<Outcome>> BackUp(admin::Cluster& cluster, const FolderOptions& options) {
+  if (options.forget) co_return co_await Forget(cluster, options.name, *options.forget);
   NEAP_CO_TRY(co_await cluster.Find(options.name));  // So that a mistyped name leaves no folder.
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
   const auto ask = [&](std::string_view action) { return Confirm(action, options.yes); };
@@ -108,20 +127,37 @@ std::pair<std::string, std::string> DescribePassword(const admin::Restored& rest
                       restored.source, restored.copy.generated_password)};
 }
 
-Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& options) {
+Task<Result<admin::Restored>> RestoreFromEither(admin::Cluster& cluster,
+                                                const FolderOptions& options) {
+  if (options.archived) {
+    admin::ArchiveRestore request{options.name, *options.archived, {}, options.password};
+    if (options.at) {
+      NEAP_CO_LET(request.at, ParseMoment(*options.at, cluster.runtime().WallTime()));
+    }
+    co_return co_await admin::RestoreFromArchive(
+        cluster, RealStores(dynamic_cast<os::Runtime&>(cluster.runtime())), std::move(request),
+        AnswerWith(options.old_expiries));
+  }
   if (std::error_code error; !std::filesystem::is_directory(options.folder, error)) {
     co_return Fail(ErrorKind::kNotFound, "there is no folder {}", options.folder);
   }
   NEAP_CO_LET(const auto folder, OpenFolder(cluster, options.folder));
-  NEAP_CO_LET(admin::Restored restored,
-              co_await admin::Restore(cluster, options.name, *folder, options.password,
-                                      PlaceOf(options.folder), AnswerWith(options.old_expiries)));
+  co_return co_await admin::Restore(cluster, options.name, *folder, options.password,
+                                    PlaceOf(options.folder), AnswerWith(options.old_expiries));
+}
+
+Task<Result<Outcome>> Restore(admin::Cluster& cluster, const FolderOptions& options) {
+  NEAP_CO_LET(admin::Restored restored, co_await RestoreFromEither(cluster, options));
+  const std::string from =
+      options.archived ? "the archive of " + *options.archived : options.folder;
+  const std::string moment =
+      (options.archived ? archive::FormatMoment : FormatTime)(restored.moment);
   const auto [password_from, sentence] = DescribePassword(restored);
   const std::string generated = restored.copy.overtaken ? "" : restored.copy.generated_password;
-  NEAP_CO_LET(Outcome outcome,
-              co_await Copied(cluster, std::move(restored.copy), options.folder,
-                              fmt::format("Restored {} from {}, as of {}. {}", options.name,
-                                          options.folder, FormatTime(restored.moment), sentence)));
+  NEAP_CO_LET(Outcome outcome, co_await Copied(cluster, std::move(restored.copy), from,
+                                               fmt::format("Restored {} from {}, as of {}. {}",
+                                                           options.name, from, moment, sentence)));
+  outcome.json["moment"] = TimeJson(restored.moment);
   outcome.json["password_from"] = password_from;
   outcome.json["password"] = generated.empty() ? Json() : Json(generated);
   co_return outcome;
@@ -140,16 +176,31 @@ void AddDbCopyCommands(CLI::App& db) {
   backup.command.add_option("NAME", backup.options.name, "The database")->required();
   AddPath(backup.command, "--to", backup.options.folder,
           "A folder for this database alone; a repeat copies only new files")
-      ->required()
       ->type_name("DIR");
+  backup.options.required = "--to";
+  AddParsed(backup.command, "--forget", backup.options.forget, ParsePlace,
+            "Make none, and give your word that the one in this folder has been destroyed")
+      ->type_name("DIR")
+      ->excludes("--to");
   AddYesFlag(backup.command, backup.options.yes);
   AddTimeoutFlag(backup.command, backup.options);
 
-  auto restore = AddOperation(db, "restore", "Create a database from a backup", Restore);
+  auto restore =
+      AddOperation(db, "restore", "Create a database from a backup or the archive", Restore);
   restore.command.add_option("NAME", restore.options.name, "A name that is not in use")->required();
   AddPath(restore.command, "--from", restore.options.folder, "The backup's folder")
-      ->required()
       ->type_name("DIR");
+  restore.options.required = "--from or --from-archive";
+  restore.command
+      .add_option("--from-archive", restore.options.archived,
+                  "An archived database, even if dropped")
+      ->type_name("NAME")
+      ->excludes("--from");
+  restore.command
+      .add_option("--at", restore.options.at,
+                  "A time, Unix seconds, or a duration ago; otherwise the newest moment")
+      ->type_name("TIME")
+      ->needs("--from-archive");
   restore.command.add_option(
       "--password", restore.options.password,
       "Otherwise the original's latest, or a generated one if this cluster does not know that");

@@ -4,10 +4,12 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/partitions.h"
 #include "admin/proof.h"
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
 #include "insight/doctor.h"
+#include "insight/splits.h"
 #include "insight/why.h"
 
 namespace neap::cli {
@@ -27,9 +29,8 @@ struct WhyOptions : OperatingOptions {
 
 Task<Result<Outcome>> Why(admin::Cluster& cluster, const WhyOptions& options) {
   NEAP_CO_LET(admin::Survey survey, co_await admin::SurveyAround(cluster, options.name));
-  admin::DatabaseView& view = survey.databases.front();
-  view = co_await admin::Prove(cluster, std::move(view));
-  co_return WhyOf(view, survey);
+  survey.databases = co_await admin::Prove(cluster, std::move(survey.databases));
+  co_return WhyOf(options.name, survey.databases, survey);
 }
 
 Task<Result<Outcome>> Doctor(admin::Cluster& cluster, const OperatingOptions& /*options*/) {
@@ -91,7 +92,9 @@ std::string FindingsText(const std::vector<Finding>& findings) {
   return table.Text();
 }
 
-Outcome WhyOf(const admin::DatabaseView& view, const admin::Survey& survey) {
+namespace {
+
+Outcome WhyOfOne(const admin::DatabaseView& view, const admin::Survey& survey) {
   const insight::Explanation explanation = insight::Explain(view, survey);
   const Duration interval = view.record.settings.interval;
   Outcome outcome{WithPurged({{"name", view.record.name},
@@ -119,6 +122,60 @@ Outcome WhyOf(const admin::DatabaseView& view, const admin::Survey& survey) {
   }
   if (!explanation.rewrites.empty()) outcome.text += "\n" + table.Text();
   return outcome;
+}
+
+// A finding that several partitions share is told once, of the first.
+std::vector<Finding> FindingsOf(const admin::WholeView& whole, const admin::Survey& survey) {
+  std::vector<Finding> all = insight::ExplainSplits(whole);
+  std::ranges::move(insight::FindHotSlots(whole, survey.hot_partitions), std::back_inserter(all));
+  if (const std::string why = whole.WhyIncomplete(); !why.empty()) {
+    all.push_back({Severity::kProblem, "incomplete", fmt::format("It is incomplete: {}.", why)});
+  }
+  for (const admin::DatabaseView* view : whole.partitions) {
+    const std::string name = catalog::PartitionName(whole.name(), PartitionNumber(view->record));
+    insight::Explanation explained = insight::Explain(*view, survey);
+    for (Finding& finding : explained.findings) {
+      if (finding.topic == "ok") continue;
+      const auto alike = std::ranges::find_if(all, [&](const Finding& other) {
+        return other.topic == finding.topic && other.severity == finding.severity &&
+               other.names.back() != name;
+      });
+      if (alike != all.end()) {
+        alike->names.push_back(name);
+        continue;
+      }
+      finding.what = fmt::format("{}: {}", name, finding.what);
+      finding.names = {name};
+      all.push_back(std::move(finding));
+    }
+  }
+  if (all.empty()) return insight::Explain(whole.front(), survey).findings;
+  std::ranges::sort(all, insight::Precedes);
+  return all;
+}
+
+}  // namespace
+
+Outcome WhyOf(const std::string& name, std::span<const admin::DatabaseView> views,
+              const admin::Survey& survey) {
+  if (!views.front().record.partition || catalog::NumberInName(name))
+    return WhyOfOne(views.front(), survey);
+  const admin::WholeView whole = Wholes(views).front();
+  const std::vector<Finding> findings = FindingsOf(whole, survey);
+  const Duration interval = whole.front().record.settings.interval;
+  const std::string why = whole.WhyUnknown();
+  return {WithPurged({{"name", name},
+                      {"time", TimeJson(whole.front().asked)},
+                      {"primary", Json()},
+                      {"interval_s", ToSeconds(interval)},
+                      {"findings", FindingsJson(findings)},
+                      {"families", Json::array()}},
+                     whole),
+          fmt::format("{}\n{} is rewritten every {}, and purged through {}{}{}{}.\nEach of its "
+                      "partitions has a schedule of its own: see `neap why {}`.\n",
+                      FindingsText(findings), name, FormatDuration(interval), PurgedText(whole),
+                      ClockRemark(whole.front()), why.empty() ? "" : ": ", why,
+                      catalog::PartitionName(name, PartitionNumber(whole.LeastPurged().record)))};
 }
 
 void AddDiagnoseCommands(CLI::App& neap) {

@@ -24,7 +24,8 @@ namespace neap::cli {
 
 // All that `status` and `why` say.
 [[nodiscard]] Result<Outcome> StatusOf(const admin::Survey& survey);
-[[nodiscard]] Outcome WhyOf(const admin::DatabaseView& view, const admin::Survey& survey);
+[[nodiscard]] Outcome WhyOf(const std::string& name, std::span<const admin::DatabaseView> views,
+                            const admin::Survey& survey);
 
 // "a, b, c and 7 more"
 [[nodiscard]] std::string SomeOf(const std::vector<std::string>& names);

@@ -45,7 +45,7 @@ Result<> ApplyFlag(const OldExpiriesFlag& given, std::vector<ExpiryQuestion>& qu
   for (const auto& [scope, owner] : given) {
     if (known.contains(scope)) continue;
     return Fail(ErrorKind::kInvalid,
-                "{} names '{}', which is no database or DB/FAMILY with a TTL and old expiries",
+                "{} names '{}', which is no database or DB/FAMILY that may have old expiries",
                 kFlag, scope);
   }
   return {};
@@ -95,7 +95,7 @@ void AddOldExpiriesFlag(CLI::App& command, OldExpiriesFlag& given) {
   };
   command
       .add_option_function<std::vector<std::string>>(
-          kFlag, store, "Whose the expiries from version 0.2 are, in families with a TTL")
+          kFlag, store, "Whose the expiries from version 0.2 are, in families that have had a TTL")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("[DB[/FAMILY]=]family|tenant");

@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <filesystem>
 
 #include "admin/catalog_loss.h"
 #include "admin/sight.h"
@@ -134,12 +139,31 @@ Json FigureJson(Instant purged_through) {
   return purged_through > purge::kUnknown ? TimeJson(purged_through) : Json();
 }
 
-std::string PurgedText(const admin::DatabaseView& view) {
-  std::string figure = TimeText(view.PurgedThrough(), view.asked);
-  const std::optional<catalog::PurgeProof> last = view.Account().LastProved();
-  if (view.PurgedThrough() != purge::kUnknown || !last) return figure;
+static std::string PurgedText(Instant through, const std::optional<catalog::PurgeProof>& last,
+                              Instant now) {
+  std::string figure = TimeText(through, now);
+  if (through != purge::kUnknown || !last) return figure;
   return fmt::format("{} (at {} it was {})", figure, FormatTime(last->at),
                      FormatTime(last->purged_through));
+}
+
+static Json WithPurged(Json object, Instant through, const std::string& why_unknown, bool one_clock,
+                       const std::optional<catalog::PurgeProof>& last) {
+  object["purged_through"] = FigureJson(through);
+  object["why_unknown"] = why_unknown.empty() ? Json() : Json(why_unknown);
+  object["one_clock"] = one_clock;
+  object["last_proved"] =
+      last ? Json{{"at", TimeJson(last->at)}, {"purged_through", TimeJson(last->purged_through)}}
+           : Json();
+  return object;
+}
+
+std::string PurgedText(const admin::DatabaseView& view) {
+  return PurgedText(view.PurgedThrough(), view.Account().LastProved(), view.asked);
+}
+
+std::string PurgedText(const admin::WholeView& whole) {
+  return PurgedText(whole.PurgedThrough(), whole.LastProved(), whole.front().asked);
 }
 
 std::string_view ClockRemark(const admin::DatabaseView& view) {
@@ -147,14 +171,28 @@ std::string_view ClockRemark(const admin::DatabaseView& view) {
 }
 
 Json WithPurged(Json object, const admin::DatabaseView& view) {
-  const std::optional<catalog::PurgeProof> last = view.Account().LastProved();
-  object["purged_through"] = FigureJson(view.PurgedThrough());
-  object["why_unknown"] = view.why_unknown.empty() ? Json() : Json(view.why_unknown);
-  object["one_clock"] = view.on_one_machine;
-  object["last_proved"] =
-      last ? Json{{"at", TimeJson(last->at)}, {"purged_through", TimeJson(last->purged_through)}}
-           : Json();
-  return object;
+  return WithPurged(std::move(object), view.PurgedThrough(), view.why_unknown, view.on_one_machine,
+                    view.Account().LastProved());
+}
+
+Json WithPurged(Json object, const admin::WholeView& whole) {
+  return WithPurged(std::move(object), whole.PurgedThrough(), whole.WhyUnknown(),
+                    whole.front().on_one_machine, whole.LastProved());
+}
+
+void AddOnce(std::vector<std::string>& words, std::string word) {
+  if (std::ranges::count(words, word) == 0) words.push_back(std::move(word));
+}
+
+static Json ArchivedJson(const purge::Archived& archived) {
+  const bool known = archived.bound.through != purge::kUnknown;
+  return {
+      {"database", archived.database},
+      {"place", archived.url},
+      {"purged_through", archived.through != purge::kUnknown ? TimeJson(archived.through) : Json()},
+      {"until", known ? TimeJson(archived.until) : Json()},
+      {"late_by_s", known ? Json(ToSeconds(archived.late_by)) : Json()},
+      {"trouble", archived.trouble}};
 }
 
 Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
@@ -171,11 +209,22 @@ Json ElsewhereJson(const purge::Elsewhere& elsewhere) {
   for (const purge::Unread& folders_of_host : elsewhere.unread) {
     unread.push_back({{"host", folders_of_host.host}, {"why", folders_of_host.Clause()}});
   }
-  return {{"unread", std::move(unread)},          {"more_unread", elsewhere.more_unread},
-          {"copies", elsewhere.copies},           {"backups", std::move(backups)},
-          {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
-          {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
-          {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};
+  Json archived = Json::array();
+  std::ranges::transform(elsewhere.archived, std::back_inserter(archived), ArchivedJson);
+  return {
+      {"archived", std::move(archived)},      {"destroyed_backups", elsewhere.destroyed_backups},
+      {"unread", std::move(unread)},          {"more_unread", elsewhere.more_unread},
+      {"copies", elsewhere.copies},           {"backups", std::move(backups)},
+      {"more_copies", elsewhere.more_copies}, {"removed_hosts", elsewhere.removed_hosts},
+      {"former_folders", std::move(folders)}, {"namesake_hosts", elsewhere.namesake_hosts},
+      {"strays", elsewhere.strays},           {"unknown", elsewhere.unknown}};
+}
+
+std::string PlaceOf(const std::string& path) {
+  std::array<char, HOST_NAME_MAX + 1> machine{};
+  gethostname(machine.data(), machine.size() - 1);
+  return fmt::format("{:?} on {}", std::filesystem::weakly_canonical(path).native(),
+                     machine.data());
 }
 
 std::string Join(const std::vector<std::string>& words) {

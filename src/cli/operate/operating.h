@@ -9,6 +9,7 @@
 #include "admin/database_view.h"
 #include "admin/settings.h"
 #include "admin/survey.h"
+#include "admin/whole_view.h"
 #include "cli/cluster_file.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -68,6 +69,7 @@ Declared<Options> AddOperation(CLI::App& parent, const std::string& name,
 // For an operation whose result is the database: `db show`'s JSON, or one sentence.
 Task<Result<Outcome>> Done(admin::Cluster& cluster, catalog::Database record, std::string sentence);
 [[nodiscard]] Json DatabaseJson(const admin::DatabaseView& view);
+[[nodiscard]] Json DatabaseJson(const admin::WholeView& whole);
 
 // For a list of all databases. Says on stderr if some may be missing from it, and fails if all are.
 Result<> WarnIfPartial(const admin::Survey& survey);
@@ -87,11 +89,19 @@ Task<Result<catalog::ClusterSettings>> ChangeSettings(
 // How far a database is purged, for a view from admin::Prove. If that is unknown, the text has the
 // last proof in its place.
 [[nodiscard]] std::string PurgedText(const admin::DatabaseView& view);
+[[nodiscard]] std::string PurgedText(const admin::WholeView& whole);
 // To follow such a time. Empty unless all of the hosts are on one machine.
 [[nodiscard]] std::string_view ClockRemark(const admin::DatabaseView& view);
 // Adds `purged_through`, `why_unknown`, `one_clock` and `last_proved` to an object.
 [[nodiscard]] Json WithPurged(Json object, const admin::DatabaseView& view);
+[[nodiscard]] Json WithPurged(Json object, const admin::WholeView& whole);
 [[nodiscard]] Json ElsewhereJson(const purge::Elsewhere& elsewhere);
+// Of the name that an export has until it is whole.
+inline constexpr const char* kDraftEnding = ".neap-part";
+// A path on this machine, as purges name it.
+[[nodiscard]] std::string PlaceOf(const std::string& path);
 [[nodiscard]] std::string Join(const std::vector<std::string>& words);
+// Unless it is there already.
+void AddOnce(std::vector<std::string>& words, std::string word);
 
 }  // namespace neap::cli

@@ -2,6 +2,10 @@
 // purged.
 #include <fmt/format.h>
 
+#include <deque>
+
+#include "admin/archiving.h"
+#include "admin/partitions.h"
 #include "admin/proof.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
@@ -19,13 +23,35 @@ struct PurgesOptions : OperatingOptions {
 };
 
 struct Row {
-  const DatabaseView* view;
+  const DatabaseView* view;  // Of the partition that is worst off.
   std::string state;
   std::optional<Duration> late_by;  // Absent if that is unknown.
   std::string why;
   purge::Elsewhere elsewhere;
+  std::vector<NodeName> away = view->away;
+  admin::WholeView whole;
 
-  [[nodiscard]] const std::string& name() const { return view->record.name; }
+  [[nodiscard]] std::string name() const {
+    return std::string(catalog::WholeName(view->record.name));
+  }
+  // Null if the archive has none of it.
+  [[nodiscard]] const purge::Archived* archived() const {
+    const auto own = std::ranges::find(elsewhere.archived, view->record.id, &purge::Archived::id);
+    return own == elsewhere.archived.end() ? nullptr : &*own;
+  }
+  [[nodiscard]] bool MayBeLate() const {
+    const purge::Archived* const own = archived();
+    return late_by != Duration::zero() ||
+           (own != nullptr && (own->late_by > 0s || own->bound.through == purge::kUnknown));
+  }
+  // Absent if it may lie anywhere but on its hosts and in its own archive.
+  [[nodiscard]] std::optional<Instant> EveryCopyThrough() const {
+    const purge::Archived* const own = archived();
+    const Instant through = own != nullptr ? own->through : whole.PurgedThrough();
+    if (through == purge::kUnknown || elsewhere.Clauses().size() > (own != nullptr ? 1 : 0))
+      return std::nullopt;
+    return through;
+  }
   [[nodiscard]] Duration interval() const { return view->record.settings.interval; }
 };
 
@@ -45,7 +71,7 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::
     row.why = fmt::format("the catalog lacks it{}{}. ", why.empty() ? "" : ": ", why);
     if (kind == admin::Verdict::Kind::kDisowned) row.why += admin::MayBeLive(row.name()) + ". ";
     row.why += strays.SetAside(view)
-                   ? fmt::format("`neap db drop {} --set-aside` erases it", view.record.name)
+                   ? fmt::format("`neap db drop {} --set-aside` erases it", row.name())
                    : "Run `neap catalog rebuild`";
   } else if (row.late_by != Duration::zero()) {
     row.state = row.late_by ? "late" : "unknown";
@@ -58,8 +84,41 @@ Row RowOf(const DatabaseView& view, const purge::Kinship& kinship, const admin::
   } else {
     row.why = row.elsewhere.empty() ? view.why_unknown : view.WhyUnmeasured();
   }
+  return row;
+}
+
+// The latest come first, then those that may be late, and then any with something to tell.
+auto Gravity(const Row& row) {
+  return std::tuple(row.late_by.value_or(1us), row.state != "on time", !row.why.empty());
+}
+
+Row RowOf(const admin::WholeView& whole, const purge::Kinship& kinship, const admin::Strays& strays,
+          bool catalog_read) {
+  Row row = RowOf(whole.front(), kinship, strays, catalog_read);
+  for (const DatabaseView* view : std::span(whole.partitions).subspan(1)) {
+    Row other = RowOf(*view, kinship, strays, catalog_read);
+    if (Gravity(other) > Gravity(row)) std::swap(row, other);
+    row.elsewhere.Add(other.elsewhere);
+    for (const NodeName& host : other.away) {
+      if (std::ranges::count(row.away, host) == 0) row.away.push_back(host);
+    }
+  }
+  row.whole = whole;
+  row.why = AboutPartition(*row.view, std::move(row.why));
+  if (whole.PartlyUnseen() && row.late_by == Duration::zero()) {
+    row.state = "unknown";
+    row.late_by.reset();
+    row.why = whole.WhyIncomplete();
+  }
   for (const std::string& clause : row.elsewhere.Clauses()) {
     row.why += (row.why.empty() ? "" : "; ") + clause;
+  }
+  if (const purge::Archived* const own = row.archived()) {
+    if (row.state == "on time" && row.MayBeLate())
+      row.state = own->late_by > 0s ? "archive late" : "archive unknown";
+    if (const std::optional<Instant> through = row.EveryCopyThrough())
+      row.why +=
+          fmt::format("; what was deleted before {} has left every copy", FormatTime(*through));
   }
   return row;
 }
@@ -69,12 +128,13 @@ Json AsJson(const std::vector<Row>& rows) {
   for (const Row& row : rows) {
     json.push_back(WithPurged({{"name", row.name()},
                                {"state", row.state},
+                               {"every_copy_through", TimeJson(row.EveryCopyThrough())},
                                {"interval_s", ToSeconds(row.interval())},
                                {"late_by_s", row.late_by ? Json(ToSeconds(*row.late_by)) : Json()},
-                               {"away", row.view->away},
+                               {"away", row.away},
                                {"why", row.why},
                                {"elsewhere", ElsewhereJson(row.elsewhere)}},
-                              *row.view));
+                              row.whole));
   }
   return json;
 }
@@ -86,12 +146,11 @@ std::string AsCsv(const std::vector<Row>& rows) {
     return time == purge::kUnknown ? "" : fmt::to_string(ToUnixSeconds(time));
   };
   for (const Row& row : rows) {
-    const catalog::PurgeProof last =
-        row.view->Account().LastProved().value_or(catalog::PurgeProof{});
-    table.Add({row.name(), row.state, cell(row.view->PurgedThrough()),
+    const catalog::PurgeProof last = row.whole.LastProved().value_or(catalog::PurgeProof{});
+    table.Add({row.name(), row.state, cell(row.whole.PurgedThrough()),
                fmt::to_string(ToSeconds(row.interval())),
                row.late_by ? fmt::to_string(ToSeconds(*row.late_by)) : "",
-               fmt::to_string(fmt::join(row.view->away, " ")), row.why, cell(last.at),
+               fmt::to_string(fmt::join(row.away, " ")), row.why, cell(last.at),
                cell(last.purged_through)});
   }
   return table.Csv();
@@ -102,7 +161,7 @@ std::string AsText(const std::vector<Row>& rows) {
   for (const Row& row : rows) {
     std::string late_by = row.late_by ? "-" : "unknown";
     if (row.late_by > Duration::zero()) late_by = FormatDuration(*row.late_by);
-    table.Add({row.name(), row.state, PurgedText(*row.view), FormatDuration(row.interval()),
+    table.Add({row.name(), row.state, PurgedText(row.whole), FormatDuration(row.interval()),
                std::move(late_by), row.why});
   }
   const std::string_view remark = rows.empty() ? "" : ClockRemark(*rows.front().view);
@@ -113,16 +172,25 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
   admin::Survey survey = co_await admin::SurveyFleet(cluster);
   NEAP_CO_TRY(admin::CheckAnyAnswer(survey));
   survey = co_await admin::Prove(cluster, std::move(survey));
-  NEAP_CO_LET(const purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
+  NEAP_CO_LET(purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
+  co_await admin::AddArchived(cluster, survey, kinship);
   const admin::Strays strays(survey);
   std::vector<Row> rows;
-  for (const DatabaseView& view : survey.databases) {
-    Row row = RowOf(view, kinship, strays, survey.catalog.has_value());
-    if (!options.only_late || row.late_by != Duration::zero()) rows.push_back(std::move(row));
+  for (const admin::WholeView& database : Wholes(survey.databases)) {
+    Row row = RowOf(database, kinship, strays, survey.catalog.has_value());
+    if (!options.only_late || row.MayBeLate()) rows.push_back(std::move(row));
+  }
+  std::deque<DatabaseView> only_archived;
+  for (const catalog::Database& record : survey.erased) {
+    if (!kinship.IsArchived(record.id)) continue;
+    const admin::WholeView whole{{&only_archived.emplace_back(record, true, survey.taken)}};
+    Row row = RowOf(whole, kinship, strays, true);
+    if (!options.only_late || row.MayBeLate()) rows.push_back(std::move(row));
   }
   // The latest come first, and then those that may be late.
   std::ranges::sort(rows, {}, [](const Row& row) {
-    return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us), row.name());
+    return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us),
+                                                 catalog::WholeName(row.view->record.name));
   });
   const Result<> whole = WarnIfPartial(survey);
   if (const std::string removed = admin::RemovedUnheard(survey); !removed.empty())

@@ -36,6 +36,7 @@ struct Receipt {
   std::string claim;
   std::vector<NodeName> hosts;
   std::vector<std::string> unreached;
+  std::string operators_word;
 };
 
 std::string Listed(const std::vector<std::string>& lines) {
@@ -46,14 +47,33 @@ Result<> Write(const OperatingOptions& options, const std::string& file, const R
   const catalog::Database& record = receipt.view.record;
   const std::string text = fmt::format(
       "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
-      "Copies known to the cluster that this did not reach, which may still hold that data:\n{}"
+      "Copies known to the cluster that this did not reach, which may still hold that data:\n{}{}"
       "The cluster knows only of the backups that its own commands made or restored.\n{}\n{}",
-      kTitle, record.name, static_cast<std::uint64_t>(record.id), FormatTime(record.created),
-      FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
-      Listed(receipt.unreached), receipt.view.on_one_machine ? kOneClock : "", kNotCovered);
+      kTitle, catalog::WholeName(record.name), static_cast<std::uint64_t>(WholeId(record)),
+      FormatTime(record.created), FormatTime(receipt.view.asked), receipt.claim,
+      Listed(receipt.hosts), Listed(receipt.unreached), receipt.operators_word,
+      receipt.view.on_one_machine ? kOneClock : "", kNotCovered);
   NEAP_LET(const ClusterFile cluster, ReadClusterFile(options.cluster_file));
   NEAP_LET(const std::string message, os::SignText(cluster.access.credentials, text));
   return os::WritePrivateFile(fs::absolute(file), message);
+}
+
+// For one partition.
+void AddDropped(Receipt& receipt, const catalog::Database& before, const admin::DatabaseView& after,
+                const purge::Elsewhere& elsewhere) {
+  for (const catalog::Holder& holder : before.holders) {
+    if (!Holds(after.record, holder.host) &&
+        std::ranges::count(elsewhere.removed_hosts, holder.host) == 0 &&
+        std::ranges::count(elsewhere.former_folders, holder.host, &purge::FormerFolder::host) ==
+            0) {
+      AddOnce(receipt.hosts, holder.host);
+    }
+  }
+  for (const catalog::Holder& holder : after.record.holders) {
+    const bool away = std::ranges::count(after.away, holder.host) > 0;
+    AddOnce(receipt.unreached, holder.host + (away ? " is away, and holds it until it returns"
+                                                   : " holds it in a data folder that has failed"));
+  }
 }
 
 struct VerifyOptions {
@@ -105,36 +125,33 @@ Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& f
                               "left every file on these hosts:",
                               FormatTime(purge.requested)),
                   {},
-                  purge.elsewhere.Clauses()};
-  for (const catalog::Holder& holder : purge.view.record.holders) {
-    receipt.hosts.push_back(holder.host);
+                  purge.elsewhere.Clauses(),
+                  purge.elsewhere.OperatorsWord()};
+  for (const catalog::Database& record : purge.Records()) {
+    for (const catalog::Holder& holder : record.holders) AddOnce(receipt.hosts, holder.host);
   }
   return Write(options, *file, receipt);
 }
 
 Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                          const catalog::Database& before, const admin::DatabaseView& after,
+                          const admin::Partitions& before,
+                          std::span<const admin::DatabaseView> after,
                           const purge::Elsewhere& elsewhere) {
   if (!file) return {};
-  Receipt receipt{after,
+  Receipt receipt{after.front(),
                   "It has been dropped, and no host of the cluster holds any of it, but as listed "
                   "at the end. These have just erased it:",
                   {},
-                  elsewhere.Clauses()};
-  for (const catalog::Holder& holder : before.holders) {
-    if (!Holds(after.record, holder.host) &&
-        std::ranges::count(elsewhere.removed_hosts, holder.host) == 0 &&
-        std::ranges::count(elsewhere.former_folders, holder.host, &purge::FormerFolder::host) ==
-            0) {
-      receipt.hosts.push_back(holder.host);
-    }
+                  elsewhere.Clauses(),
+                  elsewhere.OperatorsWord()};
+  for (const admin::DatabaseView& view : after) {
+    const auto earlier = std::ranges::find(before, view.record.id, &catalog::Database::id);
+    AddDropped(receipt, earlier == before.end() ? view.record : *earlier, view, elsewhere);
   }
-  for (const catalog::Holder& holder : after.record.holders) {
-    const bool away = std::ranges::count(after.away, holder.host) > 0;
-    receipt.unreached.push_back(holder.host + (away
-                                                   ? " is away, and holds it until it returns"
-                                                   : " holds it in a data folder that has failed"));
-  }
+  // One of its folders may have erased a partition, while another has failed.
+  std::erase_if(receipt.hosts, [&](const NodeName& host) {
+    return std::ranges::any_of(after, [&](const auto& view) { return Holds(view.record, host); });
+  });
   return Write(options, *file, receipt);
 }
 

@@ -20,7 +20,8 @@ Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& f
                            const admin::Purge& purge);
 // `before` is the record as it was before the drop.
 Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                          const catalog::Database& before, const admin::DatabaseView& after,
+                          const admin::Partitions& before,
+                          std::span<const admin::DatabaseView> after,
                           const purge::Elsewhere& elsewhere);
 
 }  // namespace neap::cli

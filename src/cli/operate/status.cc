@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/operate/insight_output.h"
 #include "cli/operate/pool_load.h"
+#include "insight/archive.h"
 #include "insight/doctor.h"
 
 namespace neap::cli {
@@ -87,6 +88,31 @@ std::string CatalogClause(const Health& health) {
                      FormatSize(largest.quota_bytes));
 }
 
+std::string ArchiveClause(const archive::Lag& lag, bool on) {
+  std::vector<std::string> clauses;
+  if (!on) clauses.emplace_back("off");
+  if (lag.behind > 0) {
+    clauses.push_back(
+        fmt::format("{} behind, by up to {}", lag.behind, FormatDuration(lag.oldest_change)));
+  }
+  if (lag.late > 0) clauses.push_back(fmt::format("{} late in erasing", lag.late));
+  if (!lag.trouble.empty()) clauses.push_back(lag.trouble);
+  return clauses.empty() ? "keeping up" : fmt::to_string(fmt::join(clauses, "; "));
+}
+
+// Adds its row, if there is an archive.
+Json AddArchive(Table& table, const admin::Survey& survey) {
+  if (!survey.settings.archive) return {};
+  const archive::Lag lag = insight::ArchiveLag(survey);
+  const bool on = !survey.settings.archive->state.off_since;
+  table.Add({"Archive", ArchiveClause(lag, on)});
+  return {{"on", on},
+          {"behind", lag.behind},
+          {"lag_s", ToSeconds(lag.oldest_change)},
+          {"late", lag.late},
+          {"trouble", lag.trouble}};
+}
+
 Json MembersJson(const Health& health) {
   Json json = Json::array();
   for (const auto& [address, up, file_bytes, quota_bytes, alarms, ends] : health.catalog_members) {
@@ -138,7 +164,8 @@ Extras DoctorsExtras(const admin::Survey& survey, const Health& health) {
   Extras extras;
   for (insight::Finding& finding : insight::Diagnose(survey, health)) {
     const std::string& topic = finding.topic;
-    if (topic == "down" || topic == "paused" || (topic == "catalog" && finding.names.empty()) ||
+    if (topic == "down" || topic == "archive" || topic == "paused" ||
+        (topic == "catalog" && finding.names.empty()) ||
         std::ranges::count(shown, topic, &insight::Finding::topic) > 0) {
       continue;
     }
@@ -256,6 +283,7 @@ Result<Outcome> StatusOf(const admin::Survey& survey) {
   const Health health = insight::Assess(survey);
   Table table;
   for (Table::Row& row : Headlines(health)) table.Add(std::move(row));
+  Json archive = AddArchive(table, survey);
   const auto [faults, topics] = DoctorsExtras(survey, health);
   if (!topics.empty()) {
     table.Add({"Set-up", fmt::format("see `neap doctor`: {}", fmt::join(topics, ", "))});
@@ -274,6 +302,7 @@ Result<Outcome> StatusOf(const admin::Survey& survey) {
     troubles.Add({std::exchange(heading, ""), fault.what});
   const std::string details = troubles.Text();
   Json json = HealthJson(health);
+  json["archive"] = std::move(archive);
   json["faults"] = FindingsJson(faults);
   return Outcome{std::move(json), table.Text() + (details.empty() ? "" : "\n" + details)};
 }

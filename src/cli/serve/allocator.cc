@@ -7,6 +7,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <condition_variable>
 #include <csignal>
 #include <deque>
@@ -99,11 +101,73 @@ SpareBlocks& Spares() {
   return *spares;
 }
 
-void* Allocate(std::size_t size) { return size < kLargeBytes ? mi_new(size) : Spares().Take(size); }
+// The small blocks that one thread freed last. They are still in its processor's cache, where
+// mimalloc would first hand out the rest of their page. They come to 400 KiB at most, which a
+// thread that ends does not give back.
+class WarmBlocks {
+ public:
+  static constexpr std::size_t kLargestBytes = kKiB;
+
+  // Every block that may be given must have been allocated with this size.
+  static std::size_t Rounded(std::size_t size) {
+    return size > kLargestBytes ? size : kPileOf[Words(size)] * sizeof(Block);
+  }
+
+  void* Take(std::size_t size) {
+    Pile& pile = piles_[kPileOf[Words(size)]];
+    if (pile.top == nullptr) return mi_new(Rounded(size));
+    --pile.count;
+    return std::exchange(pile.top, pile.top->below);
+  }
+
+  void Give(void* block, std::size_t size) {
+    Pile& pile = piles_[kPileOf[Words(size)]];
+    if (pile.count == kMostInPile) return mi_free(block);
+    ++pile.count;
+    pile.top = new (block) Block{pile.top};
+  }
+
+ private:
+  struct Block {
+    Block* below;
+  };
+  struct Pile {
+    Block* top = nullptr;
+    std::size_t count = 0;
+  };
+
+  static constexpr std::size_t kMostInPile = 64;
+  static constexpr std::size_t kSizes = (kLargestBytes / sizeof(Block)) + 1;
+  static std::size_t Words(std::size_t size) { return (size + sizeof(Block) - 1) / sizeof(Block); }
+  // Sizes in words, rounded up as mimalloc does: four steps to each doubling.
+  static constexpr auto kPileOf = [] {
+    std::array<std::uint8_t, kSizes> rounded{1, 1};
+    for (std::size_t words = 2; words < kSizes; ++words) {
+      const std::size_t step = std::max<std::size_t>(std::bit_floor(words - 1) / 4, 2);
+      rounded[words] = (words + step - 1) / step * step;
+    }
+    return rounded;
+  }();
+
+  std::array<Pile, kSizes> piles_{};
+};
+
+constinit thread_local WarmBlocks warm;  // NOLINT(*-avoid-non-const-global-variables)
+
+void* Allocate(std::size_t size) {
+  if (size <= WarmBlocks::kLargestBytes) return warm.Take(size);
+  return size < kLargeBytes ? mi_new(size) : Spares().Take(size);
+}
+
+void Free(void* block, std::size_t size) {
+  if (block == nullptr) return;
+  if (size <= WarmBlocks::kLargestBytes) return warm.Give(block, size);
+  size < kLargeBytes ? mi_free(block) : Spares().Give(block, mi_usable_size(block));
+}
 
 void Free(void* block) {
   const std::size_t size = mi_usable_size(block);
-  size < kLargeBytes ? mi_free(block) : Spares().Give(block, size);
+  size == WarmBlocks::Rounded(size) ? Free(block, size) : mi_free(block);
 }
 
 }  // namespace
@@ -132,13 +196,14 @@ Task<> GiveBackFreedMemory(io::Runtime& runtime) {
 }  // namespace neap::cli
 
 void* operator new(std::size_t size) { return neap::cli::Allocate(size); }
+void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return mi_new_nothrow(neap::cli::WarmBlocks::Rounded(size));
+}
 void* operator new[](std::size_t size) { return neap::cli::Allocate(size); }
 void operator delete(void* block) noexcept { neap::cli::Free(block); }
 void operator delete[](void* block) noexcept { neap::cli::Free(block); }
 void operator delete[](void* block, std::size_t /*size*/) noexcept { neap::cli::Free(block); }
-void operator delete(void* block, std::size_t size) noexcept {
-  size < neap::cli::kLargeBytes ? mi_free(block) : neap::cli::Free(block);
-}
+void operator delete(void* block, std::size_t size) noexcept { neap::cli::Free(block, size); }
 
 #else
 

@@ -1,15 +1,16 @@
 // cli/serve/host.cc: a host on a real disk.
 #include "host/host.h"
-#include "host/files_folder.h"
+#include "host/custody/files_folder.h"
 
 #include <future>
 #include <thread>
 
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
-#include "host/absent_disk.h"
-#include "host/figures.h"
-#include "host/vacancy.h"
+#include "cli/stores.h"
+#include "host/custody/absent_disk.h"
+#include "host/custody/vacancy.h"
+#include "host/reports/figures.h"
 #include "os/credentials.h"
 #include "os/disk.h"
 #include "os/files.h"
@@ -25,6 +26,8 @@ constexpr Duration kProbePause = 5s;
 constexpr Duration kProbeLimit = 1s;
 // For one of several folders. A host with one waits for ever.
 constexpr Duration kPrepareLimit = 1min;
+// With fewer, polling could use up a container's quota.
+constexpr std::size_t kLeastCoresToPoll = 4;
 
 host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   return {.self = {.name = config.name,
@@ -154,7 +157,7 @@ class HostService final : public Service {
   Task<std::string> ReportMetrics() override {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
-    co_return HostMetrics(host_.Report(), census, host_.desk_counters(),
+    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), host_.busiest(),
                           host_.replicas().context().directory.settings(), catalog_reachable_);
   }
 
@@ -178,12 +181,16 @@ class HostService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
+  if (config.cores.value_or(os::CoreCount()) >= kLeastCoresToPoll) {
+    environment.runtime().AllowPolling();
+  }
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
   host::Options options = OptionsFor(config, catalog::ClusterId{id});
   options.credentials = [&environment] { return environment.network().keyring().Report(); };
   for (const std::string& folder : config.given_up_folders) {
     NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));
   }
+  options.open_store = RealStores(environment.runtime());
   NEAP_LET(Disks disks, OpenDisks(environment.runtime(), config));
   return std::make_unique<HostService>(environment, std::move(disks), std::move(options));
 }

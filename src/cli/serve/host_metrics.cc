@@ -62,6 +62,19 @@ void AddCensus(Metrics& metrics, const host::Census& census) {
                 census.oldest_purge);
 }
 
+void AddArchive(Metrics& metrics, const archive::Lag& lag) {
+  metrics.Gauge("archive_behind_databases", "Those with a change that should be archived by now.",
+                lag.behind);
+  metrics.Gauge("archive_lag_seconds", "The age of the oldest change that is not archived.",
+                ToSeconds(lag.oldest_change));
+  metrics.Gauge("archive_late_databases", "Those whose deleted data is late to leave the archive.",
+                lag.late);
+  metrics.Gauge("archive_failing", "1 if its work on the archive is failing.",
+                !lag.trouble.empty());
+  metrics.Count("archived_bytes", "Files that it uploaded to the archive.", lag.uploaded_bytes);
+  metrics.Count("archive_requests", "Calls to the archive's store.", lag.requests);
+}
+
 void AddDesks(Metrics& metrics, const redis::DeskCounters& desks) {
   metrics.Gauge("desks", "Threads that serve tenants beside its loop.", desks.open);
   metrics.Gauge("desk_connections", "Connections that those have.", desks.connections);
@@ -120,14 +133,26 @@ void AddEngines(Metrics& metrics, const engine::Counters& counters) {
   metrics.Count("failed_jobs", "Jobs that failed.", counters.jobs_failed);
 }
 
+void AddBusiest(Metrics& metrics, const host::UsageRecorder::Busiest& busiest) {
+  const auto rate = [&](std::uint64_t count) {
+    return static_cast<double>(count) / ToSeconds(busiest.period);
+  };
+  for (const auto& [id, name, usage] : busiest.rows) {
+    metrics.Gauge("busiest_requests_per_second", "Of the tenants that sent it the most lately.",
+                  rate(usage.requests), {{"database", name}});
+    metrics.Gauge("busiest_bytes_per_second", "What the same tenants sent and were sent.",
+                  rate(usage.received_bytes + usage.sent_bytes), {{"database", name}});
+  }
+}
+
 void AddReplication(Metrics& metrics, const replication::Counters& counters) {
   metrics.Count("elections", "Databases that it took over.", counters.elections);
   metrics.Count("handovers", "Databases that it handed over.", counters.handovers);
-  metrics.Count("evictions", "Backups that it dropped from in-sync sets.", counters.evictions);
-  metrics.Count("admissions", "Backups that it added to in-sync sets.", counters.admissions);
+  metrics.Count("evictions", "Followers that it dropped from in-sync sets.", counters.evictions);
+  metrics.Count("admissions", "Followers that it added to in-sync sets.", counters.admissions);
   metrics.Count("malformed_messages", "Messages from replicas that broke the protocol.",
                 counters.malformed_messages);
-  metrics.Count("snapshots_sent", "Backups that it caught up by files.", counters.snapshots_sent);
+  metrics.Count("snapshots_sent", "Followers that it caught up by files.", counters.snapshots_sent);
   metrics.Count("repaired_files", "Damaged or missing files fetched again.",
                 counters.files_repaired);
 }
@@ -135,15 +160,18 @@ void AddReplication(Metrics& metrics, const replication::Counters& counters) {
 }  // namespace
 
 std::string HostMetrics(const host::HostReport& report, const host::Census& census,
-                        const redis::DeskCounters& desks, const catalog::ClusterSettings& settings,
-                        bool catalog_reachable) {
+                        const redis::DeskCounters& desks,
+                        const host::UsageRecorder::Busiest& busiest,
+                        const catalog::ClusterSettings& settings, bool catalog_reachable) {
   Metrics metrics("neap_host_");
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
   AddCensus(metrics, census);
+  AddArchive(metrics, report.archive);
   AddDesks(metrics, desks);
   AddPool(metrics, report, settings);
   AddTenants(metrics, report.tenants);
+  AddBusiest(metrics, busiest);
   AddEngines(metrics, report.engines);
   AddReplication(metrics, report.replication);
   return metrics.Text();

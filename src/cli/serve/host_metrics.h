@@ -3,12 +3,14 @@
 
 #include <string>
 
-#include "host/figures.h"
+#include "host/reports/figures.h"
+#include "host/reports/usage_recorder.h"
 
 namespace neap::cli {
 
 [[nodiscard]] std::string HostMetrics(const host::HostReport& report, const host::Census& census,
                                       const redis::DeskCounters& desks,
+                                      const host::UsageRecorder::Busiest& busiest,
                                       const catalog::ClusterSettings& settings,
                                       bool catalog_reachable);
 

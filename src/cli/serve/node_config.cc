@@ -43,6 +43,16 @@ void AddAddress(CLI::App& command, const std::string& flag, Address& target, con
   AddParsed(command, flag, target, ParseAddress, help)->type_name("ADDRESS")->group(kNeeded);
 }
 
+void AddListenAddress(CLI::App& command, const std::string& flag, Address& target) {
+  const auto parse = [](std::string_view text) -> Result<Address> {
+    NEAP_TRY(os::SplitAddress(text));
+    return Address(text);
+  };
+  AddParsed(command, flag + "-listen", target, +parse,
+            fmt::format("Where it listens for {}, such as 0.0.0.0:7400 (default: there)", flag))
+      ->type_name("ADDRESS");
+}
+
 CLI::Option* AddDataFolders(CLI::App& command, NodeConfig& config) {
   const auto store = [&config](const std::vector<std::string>& given) {
     for (const std::string& text : given) {
@@ -138,6 +148,26 @@ Result<> CheckReachable(std::string_view machine) {
               machine);
 }
 
+Result<os::Access> AccessOf(const NodeConfig& config) {
+  os::Access access = config.access;
+  // Both ends go by the advertised address in choosing whether to use TLS.
+  const auto add = [&](std::string_view name, const Address& advertised, const Address& local,
+                       std::string_view tls_name, std::optional<bool> tls) -> Result<> {
+    if (local.empty()) return {};
+    access.listen_instead[advertised] = local;
+    if (tls.has_value() || !os::IsLoopback(advertised) || os::IsLoopback(local)) return {};
+    return Fail(
+        ErrorKind::kInvalid,
+        "'{}' is on loopback, where TLS is off by default, but other machines may reach {}. "
+        "Set '{}' to true or false",
+        name, local, tls_name);
+  };
+  NEAP_TRY(add("peer", config.peer, config.peer_listen, "tls", access.tls));
+  NEAP_TRY(add("client", config.client, config.client_listen, "client_tls", access.client_tls));
+  NEAP_TRY(add("http", config.http, config.http_listen, "client_tls", access.client_tls));
+  return access;
+}
+
 void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
                     std::optional<std::uint64_t>& cache_bytes) {
   AddParsed(command, "--memory", memory_bytes, ParseMemory,
@@ -170,6 +200,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   command.option_defaults()->group(kOptional);
   AddParsed(command, "--zone", config.zone, ParseZone, "Replicas are kept in different zones")
       ->type_name("NAME");
+  AddListenAddress(command, "--peer", config.peer_listen);
+  if (role == kHost) AddListenAddress(command, "--client", config.client_listen);
+  AddListenAddress(command, "--http", config.http_listen);
   command.add_option("--tls", config.access.tls,
                      "TLS between nodes (default: on, except on loopback)");
   command.add_option("--client-tls", config.access.client_tls,
@@ -201,12 +234,13 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
         ->type_name("N")
         ->check(CLI::Range(1, 1024).description(""))
         ->envname("NEAP_CORES");
-    // Saves each read a round trip to the backups. It is off since a machine whose clocks stood
+    // Saves each read a round trip to the followers. It is off since a machine whose clocks stood
     // still in a pause then serves old values. Turn it on where hosts are far apart and that can't
     // happen. See journal/confirmed-reads.md.
     command
-        .add_option("--reads-by-lease", config.reads_by_lease,
-                    "Trust the clock, and answer reads without asking the backups (default: false)")
+        .add_option(
+            "--reads-by-lease", config.reads_by_lease,
+            "Trust the clock, and answer reads without asking the followers (default: false)")
         ->envname("NEAP_READS_BY_LEASE");
     // Lets a short test reach the handovers between threads that only heavy load does; the gain was
     // not measured. It is off since those moves are wasted work. Turn it on in tests, above all

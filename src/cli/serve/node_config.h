@@ -27,6 +27,9 @@ struct NodeConfig {
   // Hosts and workers.
   std::string zone;
   Address http;
+  Address peer_listen;  // These three are empty unless it listens on another address than it gives.
+  Address client_listen;
+  Address http_listen;
   bool dumpable = false;
   Format first_format = Format::kV1;
   // Hosts and etcd.
@@ -51,8 +54,11 @@ struct NodeConfig {
 constexpr std::uint64_t DefaultMemoryBytes(std::uint64_t available) { return available / 8; }
 constexpr std::uint64_t DefaultCacheBytes(std::uint64_t available) { return available / 4; }
 
-// Refuses the wildcard addresses: a node listens on the address that it gives to others.
+// Refuses the wildcard addresses, for one that a node gives to others.
 Result<> CheckReachable(std::string_view machine);
+
+// Its `access`, with where it listens.
+Result<os::Access> AccessOf(const NodeConfig& config);
 
 void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
                     std::optional<std::uint64_t>& cache_bytes);

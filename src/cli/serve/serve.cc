@@ -112,13 +112,14 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
 
-  NEAP_LET(const auto environment, os::Environment::Open(config.access));
+  NEAP_LET(const os::Access access, AccessOf(config));
+  NEAP_LET(const auto environment, os::Environment::Open(access));
   os::Runtime& runtime = environment->runtime();
   runtime.set_format(std::max(config.first_format, kOldestLiveFormat));
   os::StopSignals signals(runtime);
   // A host listens only after replaying its log, which is late to learn of a port in use.
   for (const Address& address : {config.peer, config.client}) {
-    if (!address.empty()) NEAP_TRY(os::CheckCanListen(address));
+    if (!address.empty()) NEAP_TRY(os::CheckCanListen(access.ListenAddress(address)));
   }
   NEAP_LET(const std::unique_ptr<Service> service,
            (role == kHost ? MakeHost : MakeWorker)(*environment, config));

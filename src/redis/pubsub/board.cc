@@ -13,6 +13,7 @@ namespace {
 
 // Keys of the hidden family: see docs/formats/collections.md.
 constexpr char kChannelMark = 'c';
+constexpr char kShardChannelMark = 'd';
 constexpr std::string_view kPatternsKey = "g";
 constexpr std::string_view kLastKey = "l";
 constexpr char kMessageMark = 'n';
@@ -38,15 +39,18 @@ using Interests = std::vector<Interest>;
 
 struct Message {
   static constexpr std::size_t kFieldsInV2 = 3;
+  static constexpr std::size_t kFieldsInV5 = 4;
 
   std::string_view channel;
   std::string_view text;
   Interests addressees;
   std::optional<std::uint64_t> previous;  // Its number, or zero if that is no longer kept.
+  bool sharded = false;
 };
 
-std::string ChannelKey(std::string_view channel) {
-  return kChannelMark + std::string(channel.substr(0, kMaxChannelBytes + 1));
+std::string ChannelKey(std::string_view channel, bool sharded) {
+  return (sharded ? kShardChannelMark : kChannelMark) +
+         std::string(channel.substr(0, kMaxChannelBytes + 1));
 }
 
 std::string MessageKey(std::uint64_t number) {
@@ -131,7 +135,8 @@ Task<Result<>> Register(Call& call) {
       mine.pattern = topic.name.substr(0, kMaxChannelBytes);
       patterns.push_back(std::move(mine));
     } else {
-      NEAP_CO_TRY(co_await Restate(call, ChannelKey(topic.name), Interests(1, mine)));
+      NEAP_CO_TRY(
+          co_await Restate(call, ChannelKey(topic.name, topic.sharded), Interests(1, mine)));
     }
   }
   if (!patterns.empty())
@@ -167,8 +172,8 @@ class Gathering {
     Delivery::Message mine{.number = number};
     for (const Interest& each : message.addressees) {
       if (each.listener != listener_) continue;
-      mine.topics.push_back(
-          {each.pattern.has_value(), each.pattern.value_or(std::string(message.channel))});
+      mine.topics.push_back({each.pattern.has_value(),
+                             each.pattern.value_or(std::string(message.channel)), message.sharded});
       fetched_bytes_ += kMessageBytes + mine.topics.back().name.size();
     }
     if (mine.topics.empty()) return {};
@@ -225,15 +230,27 @@ Task<Result<>> FetchMessages(Call& call) {
   co_return {};
 }
 
+template <bool Sharded>
 Task<Result<>> Publish(Call& call) {
-  Message message{call.args[1], call.args[2]};
+  if (Sharded && call.transaction.format() < Format::kV6) co_return Refusal(kNoShardsYet);
+  Message message{.channel = call.args[1], .text = call.args[2], .sharded = Sharded};
   if (message.channel.size() > kMaxChannelBytes || message.text.size() > kMaxPublishedBytes) {
     co_return Fail(ErrorKind::kInvalid,
                    "ERR the limits are {} bytes for a channel and {} MiB for a message",
                    kMaxChannelBytes, kMaxPublishedBytes / kMiB);
   }
-  NEAP_CO_LET(message.addressees, co_await InterestsAt(call, ChannelKey(message.channel)));
-  NEAP_CO_LET(Interests patterns, co_await InterestsAt(call, std::string(kPatternsKey)));
+  if (call.header.partition > 0) {
+    Publication later{std::string(call.args[0]), std::string(message.channel),
+                      std::string(message.text)};
+    if (!call.in_script) later.reply_at = call.reply.position();
+    if (LeaveToHost(call, std::move(later))) call.reply.Raw(kUncounted);
+    co_return {};
+  }
+  NEAP_CO_LET(message.addressees, co_await InterestsAt(call, ChannelKey(message.channel, Sharded)));
+  Interests patterns;
+  if (!Sharded) {
+    NEAP_CO_LET(patterns, co_await InterestsAt(call, std::string(kPatternsKey)));
+  }
   for (Interest& each : patterns) {
     call.meter.Spend(kPatternCost);
     if (call.meter.MustRest()) co_await call.meter.Rest();
@@ -254,11 +271,12 @@ Task<Result<>> Publish(Call& call) {
   co_return call.Answer(Subscribers(message.addressees));
 }
 
-Task<Result<>> ListChannels(Call& call, std::string_view pattern) {
+Task<Result<>> ListChannels(Call& call, std::string_view pattern, bool sharded) {
+  const std::string start_key = ChannelKey("", sharded);
   const Result<Glob> glob = Glob::Compile(pattern);
   if (!glob) co_return Refusal("ERR " + glob.error().message);
   engine::Query query{
-      .range = {ChannelKey(""), std::string(1, kChannelMark + 1)},
+      .range = {start_key, std::string(1, static_cast<char>(start_key[0] + 1))},
       .contents = engine::Contents::kKeysAndValues,
       .wants = [&glob](std::string_view key) { return glob->Matches(key.substr(1)); }};
   NEAP_CO_LET(const engine::Listing listing,
@@ -281,8 +299,10 @@ Task<Result<>> ListChannels(Call& call, std::string_view pattern) {
 
 Task<Result<>> Describe(Call& call) {
   const Args rest = call.args.subspan(2);
-  if (IsWord(call.args[1], "channels") && rest.size() <= 1) {
-    co_return co_await ListChannels(call, rest.empty() ? "*" : rest[0]);
+  const bool sharded = IsWord(call.args[1].substr(0, 5), "shard");
+  const std::string_view word = call.args[1].substr(sharded ? 5 : 0);
+  if (IsWord(word, "channels") && rest.size() <= 1) {
+    co_return co_await ListChannels(call, rest.empty() ? "*" : rest[0], sharded);
   }
   if (IsWord(call.args[1], "numpat") && rest.empty()) {
     NEAP_CO_LET(const Interests interests, co_await InterestsAt(call, std::string(kPatternsKey)));
@@ -290,11 +310,13 @@ Task<Result<>> Describe(Call& call) {
     for (const Interest& each : interests) patterns.insert(each.pattern);
     co_return call.Answer(patterns.size());
   }
-  if (!IsWord(call.args[1], "numsub"))
-    co_return UnknownSubcommand(call.args, "PUBSUB CHANNELS, NUMSUB and NUMPAT");
+  if (!IsWord(word, "numsub"))
+    co_return UnknownSubcommand(call.args,
+                                "PUBSUB CHANNELS, NUMSUB, NUMPAT, SHARDCHANNELS and SHARDNUMSUB");
   call.reply.Array(2 * rest.size());
   for (const std::string_view channel : rest) {
-    NEAP_CO_LET(const Interests interests, co_await InterestsAt(call, ChannelKey(channel)));
+    NEAP_CO_LET(const Interests interests,
+                co_await InterestsAt(call, ChannelKey(channel, sharded)));
     if (!call.ReplyBytes(channel)) break;
     call.reply.Integer(Subscribers(interests));
   }
@@ -312,9 +334,18 @@ Error TooManyOnSeveralHosts() {
   return {ErrorKind::kUnavailable, TooManyPatterns().message + ", counted once for each host"};
 }
 
+bool LeaveToHost(Call& call, Publication message) {
+  const std::size_t bytes = sizeof message + message.channel.size() + message.text.size();
+  if (!call.Fits(bytes)) return false;
+  call.footer_bytes += bytes;
+  call.footer.published.push_back(std::move(message));
+  return true;
+}
+
 std::span<const DataCommand> Commands() {
   static constexpr auto kCommands = std::to_array<DataCommand>({
-      {{"publish", 3, Access::kRestate}, Publish},
+      {{"publish", 3, Access::kRestate}, Publish<false>},
+      {{"spublish", 3, Access::kRestate}, Publish<true>},
       {{"pubsub", -2, Access::kRead}, Describe},
   });
   return kCommands;

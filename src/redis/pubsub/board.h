@@ -3,6 +3,8 @@
 // Each host that has subscribers is one *listener*. It registers their names, and fetches the
 // messages that are addressed to it. Both are ordinary values that expire. So PUBLISH is part of
 // its transaction, a failover loses no message, and all of it is purged like any other data.
+//
+// In a partitioned database the first partition has all of it. See Publication for the others.
 #pragma once
 
 #include <cstdint>
@@ -27,8 +29,12 @@ static_assert(kTrustedMessageLife + 4s < kMessageLife * 8 / 9);
 static_assert(kRenewalPeriod + kMessageLife < kTrustedLife);
 
 struct Topic {
+  static constexpr std::size_t kFieldsInV5 = 2;
+
   bool is_pattern = false;
   std::string name;
+  bool sharded =
+      false;  // From format 6. SPUBLISH has channels of its own, which no pattern matches.
 
   auto operator<=>(const Topic&) const = default;
 };
@@ -76,9 +82,15 @@ struct Delivery {
 inline constexpr std::string_view kRegisterStep = ":register";
 inline constexpr std::string_view kFetchStep = ":fetch";
 
+inline constexpr std::string_view kNoShardsYet =
+    "ERR shard channels can't be used until the cluster's upgrade is finished";
+
 // How kRegisterStep fails at that limit. The second may pass, if one of the hosts has died.
 [[nodiscard]] Error TooManyPatterns();
 [[nodiscard]] Error TooManyOnSeveralHosts();
+
+// Adds it to the footer. False if there is no room for it, as with Call::Fits.
+bool LeaveToHost(Call& call, Publication message);
 
 std::span<const DataCommand> Commands();
 std::span<const DataCommand> Steps();

@@ -93,6 +93,19 @@ Task<Result<>> Perform(script::Job& job) {
   co_return {};
 }
 
+engine::Expiry UnloadedUntil(const Call& call) {
+  return call.MovableLifeStart().value_or(call.PeekTime()) + kUnloadedLife;
+}
+
+// Has the client's host look for it in the other partitions, unless it has done so.
+void NoteMissing(Call& call, std::string_view sha) {
+  const SlotSet* const slots = call.transaction.slots();
+  if (call.transaction.slot_use() != nullptr && slots->Count() < kHashSlots &&
+      std::ranges::count(call.header.absent_scripts, sha) == 0) {
+    call.footer.missing_script = sha;
+  }
+}
+
 template <bool BySha, bool ReadOnly>
 Task<Result<>> Eval(Call& call) {
   const Failure no_script = Refusal("NOSCRIPT No matching script. Please use EVAL.");
@@ -106,7 +119,10 @@ Task<Result<>> Eval(Call& call) {
   engine::Transaction& transaction = call.transaction;
   NEAP_CO_LET(const std::string key, BySha ? KeyOf(call.args[1]) : KeyOfText(call, call.args[1]));
   NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
-  if (BySha && !stored) co_return no_script;
+  if (BySha && !stored) {
+    NoteMissing(call, call.args[1]);
+    co_return no_script;
+  }
   script::Job job{.call = call,
                   .sha = std::string_view(key).substr(1),
                   .text = stored ? stored->bytes.view() : call.args[1],
@@ -115,7 +131,7 @@ Task<Result<>> Eval(Call& call) {
                   .read_only = ReadOnly};
   NEAP_CO_TRY(co_await Perform(job));
   if (ReadOnly || !job.compiled) co_return {};
-  const engine::Expiry until = call.MovableLifeStart().value_or(call.PeekTime()) + kUnloadedLife;
+  const engine::Expiry until = UnloadedUntil(call);
   if (!stored) {
     transaction.Put(transaction.hidden_family(), key, call.args[1], until);
   } else if (stored->expiry && *stored->expiry < until) {
@@ -163,7 +179,31 @@ Task<Result<>> Script(Call& call) {
   co_return {};
 }
 
+Task<Result<>> Find(Call& call) {
+  const std::string key = KeyOf(call.args[1]);
+  NEAP_CO_LET(const Found stored,
+              co_await call.transaction.Get(call.transaction.hidden_family(), key));
+  call.ReplyValue(stored);
+  co_return {};
+}
+
+Task<Result<>> Keep(Call& call) {
+  engine::Transaction& transaction = call.transaction;
+  NEAP_CO_LET(const std::string key, KeyOfText(call, call.args[1]));
+  NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
+  if (!stored) transaction.Put(transaction.hidden_family(), key, call.args[1], UnloadedUntil(call));
+  co_return {};
+}
+
 }  // namespace
+
+std::span<const DataCommand> ScriptSteps() {
+  static constexpr auto kSteps = std::to_array<DataCommand>({
+      {{kFindScriptStep, 2, Access::kRead}, Find},
+      {{kKeepScriptStep, 2, Access::kRestate}, Keep},
+  });
+  return kSteps;
+}
 
 std::span<const DataCommand> ScriptCommands() {
   constexpr unsigned kOuter = DataCommand::kNotInScript;

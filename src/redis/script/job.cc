@@ -7,8 +7,10 @@
 #include "redis/info.h"
 #include "redis/limits.h"
 #include "redis/precedence.h"
+#include "redis/pubsub/board.h"
 #include "redis/queue_work.h"
 #include "redis/session_commands.h"
+#include "redis/slot_check.h"
 
 namespace neap::redis::script {
 namespace {
@@ -70,7 +72,9 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
   }
   if (!signature->KeysFit(call.args)) co_return collections::KeyTooLong();
   call.transaction.NoteStep(signature->access == Access::kGrow);
-  NEAP_CO_TRY(co_await command->run(call));
+  NEAP_CO_TRY(co_await (call.transaction.slot_use() != nullptr
+                            ? RunInSlot(*command, call, Within::kScript)
+                            : command->run(call)));
   NoteQueueWork(call, *signature);
   co_return {};
 }
@@ -99,6 +103,7 @@ Task<Result<>> Job::RunCommand() {
   Call inner{.transaction = call.transaction,
              .reply = Writer(answer, protocol),
              .family = family,
+             .header = call.header,
              .reply_limit = kMaxMessageBytes,
              .in_script = true};
   inner.Begin(words);
@@ -108,6 +113,9 @@ Task<Result<>> Job::RunCommand() {
   // Raising the error would keep the writes so far, and Redis would have gone on to the rest.
   if (inner.past_limit || inner.too_long) {
     co_return Stop(std::string_view(answer).substr(1, answer.find('\r') - 1));
+  }
+  for (Publication& message : inner.footer.published) {
+    if (!pubsub::LeaveToHost(call, std::move(message))) co_return Stop(ReplyTooLarge());
   }
   const std::size_t most_bytes = call.written_before + collections::kMaxWrittenBytes;
   if (call.transaction.written_bytes() <= most_bytes) co_return {};

@@ -7,6 +7,7 @@
 #include <deque>
 #include <variant>
 
+#include "base/checksum.h"
 #include "redis/types/common.h"
 
 namespace neap::redis {
@@ -26,6 +27,11 @@ constexpr std::uint64_t kPartMembers = 2048;
 constexpr std::uint64_t kStepMembers = 255;
 // So many members can be read in order for the cost of looking one up.
 constexpr std::uint64_t kReadsPerLookup = 8;
+// A request is cut off after 4 s, and its client told to try again. One that has spent that time on
+// so many members would fare no better, so it is refused just before.
+constexpr Duration kLongestCalculation = 3500ms;
+constexpr std::uint64_t kManyMembers = 200'000;
+constexpr std::uint64_t kStepsBetweenClocks = 1024;
 
 struct Operand {
   [[nodiscard]] std::uint64_t size() const {
@@ -89,6 +95,11 @@ class Calculation {
 
  private:
   Task<Result<>> Pace();
+  // Counts one member's work. Returns false once there is no time for more.
+  bool Step();
+  // It will need at least this much more memory. To find that out bit by bit, it would have to
+  // start again each time.
+  Result<> Foresee(std::size_t bytes) { return Meter::Loan(call_.meter).Resize(bytes); }
   [[nodiscard]] double Combine(double so_far, double score) const;
   Task<Result<>> Include(Operand& operand);
   // An intersection or a difference.
@@ -105,8 +116,13 @@ class Calculation {
   Aggregate aggregate_ = Aggregate::kSum;
   bool with_scores_ = false;
   std::uint64_t limit_ = UINT64_MAX;
-  absl::btree_map<std::string_view, double> result_;
+  // A large union is in the order of its members' hashes, as sets give them, so that each is added
+  // beside the last. Otherwise all hashes are taken to be zero.
+  absl::btree_map<std::pair<std::uint64_t, std::string_view>, double> result_;
+  bool by_hash_ = false;
   std::uint64_t count_ = 0;  // In its place, for Output::kCount.
+  std::uint64_t steps_ = 0;
+  bool too_long_ = false;
 };
 
 Task<Result<>> Calculation::Open(Args keys, bool takes_sorted) {
@@ -152,8 +168,23 @@ Result<> Calculation::ParseOptions(Args words, Output output, bool sorted) {
   return {};
 }
 
-Task<Result<>> Calculation::Pace() {
+bool Calculation::Step() {
   call_.meter.Spend(kMemberCost);
+  if (++steps_ % kStepsBetweenClocks == 0 && call_.transaction.Elapsed() > kLongestCalculation) {
+    std::uint64_t members = 0;
+    for (const Operand& operand : operands_) members += operand.size();
+    too_long_ = members >= kManyMembers;
+  }
+  return !too_long_;
+}
+
+Task<Result<>> Calculation::Pace() {
+  if (!Step()) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "ERR too many members for one command: the limit is what takes {} s; use SSCAN "
+                   "or ZSCAN",
+                   ToSeconds(kLongestCalculation));
+  }
   if (call_.meter.starved()) co_return Meter::Starved();
   if (call_.meter.MustRest()) co_await call_.meter.Rest();
   co_return {};
@@ -167,20 +198,22 @@ double Calculation::Combine(double so_far, double score) const {
 Task<Result<>> Calculation::Include(Operand& operand) {
   NEAP_CO_TRY(co_await operand.ForEach([&](const Scored& scored) {
     const double score = OrZero(scored.score * operand.weight);
-    call_.meter.Spend(kMemberCost);
-    if (const auto found = result_.find(scored.member); found != result_.end()) {
+    if (!Step()) return false;
+    const std::pair key(by_hash_ ? Checksum(scored.member) : 0, scored.member);
+    const auto found = result_.lower_bound(key);
+    if (found != result_.end() && found->first == key) {
       found->second = Combine(found->second, score);
       return true;
     }
-    result_.emplace(arena_.Keep(scored.member), score);
-    return arena_.Pay(2 * kMemberBytes);
+    result_.emplace_hint(found, std::pair(key.first, arena_.Keep(scored.member)), score);
+    return arena_.Pay(kMemberBytes);
   }));
   co_return co_await Pace();
 }
 
 Task<Result<>> Calculation::Match(Part& part, Operand& operand) {
   const auto note = [&](const Scored& scored) {
-    call_.meter.Spend(kMemberCost);
+    if (!Step()) return false;
     const auto found = part.candidates.find(scored.member);
     if (found != part.candidates.end()) found->second.other = scored.score;
     return true;
@@ -189,7 +222,7 @@ Task<Result<>> Calculation::Match(Part& part, Operand& operand) {
   do {
     NEAP_CO_LET(cursor, co_await operand.Scan(cursor, kStepMembers, note));
   } while (cursor != 0 && (part.end == 0 || cursor < part.end));
-  co_return {};
+  co_return co_await Pace();
 }
 
 Task<Result<>> Calculation::Filter(Part& part, Operand& operand, bool matched,
@@ -200,6 +233,7 @@ Task<Result<>> Calculation::Filter(Part& part, Operand& operand, bool matched,
   for (auto at = part.candidates.begin(); at != part.candidates.end() && kept < enough;) {
     std::optional<double> score = std::exchange(at->second.other, std::nullopt);
     if (!matched || (!score && !std::exchange(absence_checked, true))) {
+      NEAP_CO_TRY(co_await Pace());
       NEAP_CO_LET(score, co_await operand.ScoreOf(at->first));
     }
     if (score.has_value() == (operation_ == Operation::kDifference)) {
@@ -220,7 +254,7 @@ Task<Result<>> Calculation::Sift(Operand& first, std::span<Operand* const> other
   do {
     Part part{.arena = collections::Arena(call_.meter), .start = cursor};
     const auto add = [&](const Scored& scored) {
-      call_.meter.Spend(kMemberCost);
+      if (!Step()) return false;
       part.candidates[part.arena.Keep(scored.member)].score = OrZero(scored.score * first.weight);
       return part.arena.Pay(2 * kMemberBytes);
     };
@@ -247,8 +281,8 @@ Task<Result<>> Calculation::Sift(Operand& first, std::span<Operand* const> other
       continue;
     }
     for (const auto& [member, candidate] : part.candidates) {
-      result_.emplace(arena_.Keep(member), candidate.score);
-      arena_.Pay(2 * kMemberBytes);
+      result_.emplace(std::pair(std::uint64_t{0}, arena_.Keep(member)), candidate.score);
+      arena_.Pay(kMemberBytes);
       NEAP_CO_TRY(co_await Pace());
     }
   } while (cursor != 0 && count_ < limit_);
@@ -269,6 +303,8 @@ Task<Result<>> Calculation::Run(Output output) {
   if (operation_ != Operation::kUnion) {
     co_return co_await Sift(*order.front(), std::span(order).subspan(1), output);
   }
+  NEAP_CO_TRY(Foresee(order.back()->size() * 2 * kMemberBytes));
+  by_hash_ = order.back()->size() > kPartMembers;
   for (Operand* const operand : order) NEAP_CO_TRY(co_await Include(*operand));
   co_return {};
 }
@@ -277,23 +313,28 @@ Task<Result<>> Calculation::OutputSet(Output output) {
   if (output == Output::kCount) co_return call_.Answer(std::min(count_, limit_));
   if (output == Output::kReply) {
     call_.reply.Set(result_.size());
-    for (const auto& [member, score] : result_) {
-      if (!call_.ReplyBytes(member)) break;
+    for (const auto& [key, score] : result_) {
+      if (!call_.ReplyBytes(key.second)) break;
       NEAP_CO_TRY(co_await Pace());
     }
     co_return {};
   }
+  NEAP_CO_TRY(Foresee(result_.size() * kMemberBytes * 5 / 4));
   NEAP_CO_LET(Table set, co_await Replace<Table>(call_, call_.key(), Type::kSet));
-  for (const auto& [member, score] : result_) NEAP_CO_TRY(co_await set.Add({member}));
+  for (const auto& [key, score] : result_) {
+    NEAP_CO_TRY(co_await set.Add({key.second}));
+    NEAP_CO_TRY(co_await Pace());
+  }
   call_.reply.Integer(set.size());
   co_return set.Save();
 }
 
 Task<Result<>> Calculation::OutputSorted(Output output) {
   if (output == Output::kCount) co_return co_await OutputSet(output);
+  if (!arena_.Pay(result_.size() * kMemberBytes)) co_return Meter::Starved();
   absl::btree_set<std::pair<double, std::string_view>> sorted;
-  for (const auto& [member, score] : result_) {
-    sorted.emplace(score, member);
+  for (const auto& [key, score] : result_) {
+    sorted.emplace(score, key.second);
     NEAP_CO_TRY(co_await Pace());
   }
   if (output == Output::kReply) {
@@ -307,6 +348,7 @@ Task<Result<>> Calculation::OutputSorted(Output output) {
   NEAP_CO_LET(SortedSet set, co_await Replace<SortedSet>(call_, call_.key(), Type::kSortedSet));
   for (const auto& [score, member] : sorted) {
     NEAP_CO_TRY(co_await set.Put({member, score}, std::nullopt));
+    NEAP_CO_TRY(co_await Pace());
   }
   call_.reply.Integer(set.size());
   co_return co_await set.Save();

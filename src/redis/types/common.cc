@@ -129,9 +129,11 @@ Result<> MemberScan::ParseCursor() {
   return {};
 }
 
-Result<> MemberScan::ParseOptions(bool exists) {
+Result<> MemberScan::ParseOptions(bool exists, bool takes_novalues) {
   if (!exists) return {};
-  NEAP_LET(const auto options, ParseScanOptions(call_.args.subspan(3), /*takes_type=*/false));
+  NEAP_LET(const auto options,
+           ParseScanOptions(call_.args.subspan(3), /*takes_type=*/false, takes_novalues));
+  with_values_ = options.with_values;
   count = options.count;
   if (options.pattern == "*") return {};
   Result<Glob> glob = Glob::Compile(options.pattern);
@@ -142,6 +144,7 @@ Result<> MemberScan::ParseOptions(bool exists) {
 
 bool MemberScan::Add(std::string_view member, std::optional<std::string_view> value) {
   if (glob_ && !glob_->Matches(member)) return true;
+  if (!with_values_) value.reset();
   items_ += value ? 2 : 1;
   return call_.ReplyBytes(member) && (!value || call_.ReplyBytes(*value));
 }

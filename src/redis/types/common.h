@@ -111,7 +111,7 @@ class MemberScan {
 
   [[nodiscard]] Result<> ParseCursor();
   // Redis looks at the options only if the key exists.
-  [[nodiscard]] Result<> ParseOptions(bool exists);
+  [[nodiscard]] Result<> ParseOptions(bool exists, bool takes_novalues = false);
   // Returns whether it fitted.
   bool Add(std::string_view member, std::optional<std::string_view> value = {});
   Result<> Finish(std::uint64_t next);
@@ -122,6 +122,7 @@ class MemberScan {
  private:
   Call& call_;
   std::optional<Glob> glob_;
+  bool with_values_ = true;
   std::size_t items_ = 0;
 };
 

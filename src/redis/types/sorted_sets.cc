@@ -82,19 +82,25 @@ Task<Result<>> Add(Call& call) {
   co_return co_await set.Save();
 }
 
+struct Ranked {
+  std::uint64_t rank = 0;
+  double score = 0;
+};
+
 // Absent if it is no member.
-Task<Result<std::optional<std::uint64_t>>> RankOf(SortedSet& set, std::string_view member) {
+Task<Result<std::optional<Ranked>>> RankOf(SortedSet& set, std::string_view member) {
   NEAP_CO_LET(const auto score, co_await set.ScoreOf(member));
   if (!score) co_return std::nullopt;
-  co_return co_await set.RankOfMember({member, *score});
+  NEAP_CO_LET(const std::uint64_t rank, co_await set.RankOfMember({member, *score}));
+  co_return Ranked{rank, *score};
 }
 
 Task<Result<>> Remove(Call& call) {
   NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
   const std::uint64_t before = set.size();
   for (const std::string_view member : call.args.subspan(2)) {
-    NEAP_CO_LET(const auto rank, co_await RankOf(set, member));
-    if (rank) NEAP_CO_TRY(co_await set.Erase({*rank, *rank + 1}));
+    NEAP_CO_LET(const auto found, co_await RankOf(set, member));
+    if (found) NEAP_CO_TRY(co_await set.Erase({found->rank, found->rank + 1}));
   }
   call.reply.Integer(before - set.size());
   co_return co_await set.Save();
@@ -120,11 +126,18 @@ Task<Result<>> Score(Call& call) {
 
 template <Direction Way>
 Task<Result<>> Rank(Call& call) {
+  const bool with_score = call.args.size() == 4 && IsWord(call.args[3], "withscore");
+  if (call.args.size() > 3 && !with_score) co_return WrongArity(call.args[0]);
   NEAP_CO_LET(SortedSet set, co_await OpenSortedSet(call, call.key()));
-  NEAP_CO_LET(const auto rank, co_await RankOf(set, call.args[2]));
+  NEAP_CO_LET(const auto found, co_await RankOf(set, call.args[2]));
   NEAP_CO_TRY(co_await set.CheckMended());
-  if (rank) co_return call.Answer(Way == Direction::kUp ? *rank : set.size() - 1 - *rank);
-  call.reply.Null();
+  if (!found) {
+    with_score ? call.reply.NullArray() : call.reply.Null();
+    co_return {};
+  }
+  if (with_score) call.reply.Array(2);
+  call.reply.Integer(Way == Direction::kUp ? found->rank : set.size() - 1 - found->rank);
+  if (with_score) call.reply.Double(found->score);
   co_return {};
 }
 
@@ -232,8 +245,8 @@ std::span<const DataCommand> SortedSetCommands() {
       {{"zcard", 2, kRead, kOne}, Size},
       {{"zscore", 3, kRead, kOne}, Score<false>},
       {{"zmscore", -3, kRead, kOne}, Score<true>},
-      {{"zrank", 3, kRead, kOne}, Rank<kUp>},
-      {{"zrevrank", 3, kRead, kOne}, Rank<kDown>},
+      {{"zrank", -3, kRead, kOne}, Rank<kUp>},
+      {{"zrevrank", -3, kRead, kOne}, Rank<kDown>},
       {{"zpopmin", -2, kRestate, kOne}, Pop<kUp>},
       {{"zpopmax", -2, kRestate, kOne}, Pop<kDown>},
       {{"bzpopmin", -3, kRestate, Keys::kAllButLast}, PopOrWait<kUp>, kWaits},

@@ -104,7 +104,7 @@ struct Claim {
     NEAP_CO_LET(auto pending,
                 co_await stream.Get<Stream::Pending>(Shelf::Pendings(group).KeyOf(id)));
     NEAP_CO_LET(const auto words, co_await stream.Get<Stream::Words>(Shelf::Entries().KeyOf(id)));
-    if (!words) {
+    if (!words && !(pending && takes_deleted)) {
       NEAP_CO_TRY(co_await stream.Acknowledge(group, id));
       co_return Outcome::kDeleted;
     }
@@ -114,7 +114,7 @@ struct Claim {
     NEAP_CO_TRY(co_await See(call, stream, group, call.args[3]));
     NEAP_CO_TRY(co_await stream.Assign(
         group, id, {call.args[3], delivered, deliveries < 0 ? count : deliveries}));
-    only_ids ? call.ReplyBytes(TextOf(id)) : ReplyEntry(call, id, *words);
+    only_ids || !words ? call.ReplyBytes(TextOf(id)) : ReplyEntry(call, id, *words);
     co_return Outcome::kClaimed;
   }
 
@@ -123,6 +123,7 @@ struct Claim {
   std::int64_t deliveries = -1;
   bool forces = false;
   bool only_ids = false;
+  bool takes_deleted = false;
   StreamId last;
 };
 
@@ -159,11 +160,13 @@ Result<> ParseClaimOptions(Args words, Claim& claim) {
   return {};
 }
 
+template <bool TakesDeleted>
 Task<Result<>> ClaimThese(Call& call) {
   NEAP_CO_LET(Stream stream, co_await OpenStream(call, call.key()));
   NEAP_CO_LET(const Stream::Group group, co_await GetGroup(stream, call.key(), call.args[2]));
   NEAP_CO_LET(const std::int64_t idle, ToArgument(call.args[4], "min-idle-time", "XCLAIM"));
   Claim claim{call.now(), milliseconds(idle)};
+  claim.takes_deleted = TakesDeleted;
   const Args words = call.args.subspan(5);
   const auto options =
       std::ranges::find_if(words, [](std::string_view word) { return !ToId(word); });
@@ -233,11 +236,13 @@ Task<Result<>> ClaimIdle(Call& call) {
 
 }  // namespace
 
+Task<Result<>> ClaimAsBeforeRedis7(Call& call) { return ClaimThese<true>(call); }
+
 std::span<const DataCommand> StreamClaimCommands() {
   static constexpr auto kCommands = std::to_array<DataCommand>({
       {{"xack", -4, Access::kRestate, Keys::kFirst}, Acknowledge},
       {{"xpending", -3, Access::kRead, Keys::kFirst}, ListPending},
-      {{"xclaim", -6, Access::kRestate, Keys::kFirst}, ClaimThese},
+      {{"xclaim", -6, Access::kRestate, Keys::kFirst}, ClaimThese<false>},
       {{"xautoclaim", -6, Access::kRestate, Keys::kFirst}, ClaimIdle},
   });
   return kCommands;

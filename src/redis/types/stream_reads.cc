@@ -1,4 +1,5 @@
 // XREAD and XREADGROUP.
+#include "base/checksum.h"
 #include "redis/blocking.h"
 #include "redis/types/streams.h"
 

@@ -50,4 +50,7 @@ Task<Result<Stream::Group>> GetGroup(Stream& stream, std::string_view key, std::
 // Notes that the consumer was seen now, and makes it if need be.
 Task<Result<>> See(Call& call, Stream& stream, std::string_view group, std::string_view consumer);
 
+// XCLAIM, but a pending entry that has been deleted changes hands, where Redis 7 forgets it.
+Task<Result<>> ClaimAsBeforeRedis7(Call& call);
+
 }  // namespace neap::redis

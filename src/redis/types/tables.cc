@@ -9,7 +9,7 @@ namespace neap::redis {
 namespace {
 
 Task<Result<>> PutField(Call& call, Table& hash, std::string_view value) {
-  NEAP_CO_TRY(co_await hash.Put({call.args[2], value}));
+  NEAP_CO_TRY(co_await hash.Update({call.args[2], value}));
   co_return hash.Save();
 }
 
@@ -17,11 +17,12 @@ template <bool RepliesOk>
 Task<Result<>> Set(Call& call) {
   if (call.args.size() % 2 != 0) co_return WrongArity(call.args[0]);
   NEAP_CO_LET(Table hash, co_await OpenHash(call));
-  const std::uint64_t before = hash.size();
+  std::size_t added = 0;
   for (std::size_t i = 2; i < call.args.size(); i += 2) {
-    NEAP_CO_TRY(co_await hash.Put({call.args[i], call.args[i + 1]}));
+    NEAP_CO_LET(const bool is_new, co_await hash.Put({call.args[i], call.args[i + 1]}));
+    added += is_new ? 1 : 0;
   }
-  RepliesOk ? call.reply.Ok() : call.reply.Integer(hash.size() - before);
+  RepliesOk ? call.reply.Ok() : call.reply.Integer(added);
   co_return hash.Save();
 }
 
@@ -46,6 +47,25 @@ Task<Result<>> Get(Call& call) {
     if (!call.ReplyText(value ? std::optional(value->view()) : std::nullopt)) break;
   }
   co_return {};
+}
+
+// HGETDEL key FIELDS count field...
+Task<Result<>> GetAndDelete(Call& call) {
+  if (!IsWord(call.args[2], "fields")) co_return SyntaxError();
+  const Args fields = call.args.subspan(4);
+  NEAP_CO_LET(const std::int64_t count, ToInteger(call.args[3]));
+  if (count != std::ssize(fields)) {
+    co_return Refusal(
+        "ERR numfields should be greater than 0 and match the provided number of fields");
+  }
+  NEAP_CO_LET(Table hash, co_await OpenHash(call));
+  call.reply.Array(fields.size());
+  for (const std::string_view field : fields) {
+    NEAP_CO_LET(const auto value, co_await hash.Find(field));
+    if (!call.ReplyText(value ? std::optional(value->view()) : std::nullopt)) co_return {};
+    NEAP_CO_TRY(co_await hash.Erase(field));
+  }
+  co_return hash.Save();
 }
 
 Task<Result<>> StrLen(Call& call) {
@@ -87,6 +107,7 @@ Task<Result<>> IncrementByFloat(Call& call) {
 template <bool Fields, bool Values>
 Task<Result<>> List(Call& call) {
   NEAP_CO_LET(Table hash, co_await OpenHash(call));
+  if (!hash.counted()) NEAP_CO_TRY(co_await hash.Count());
   (Fields && Values) ? call.reply.Map(hash.size()) : call.reply.Array(hash.size());
   co_return co_await hash.ForEach(
       Values ? Contents::kKeysAndValues : Contents::kKeys, [&call](const Item& item) {
@@ -100,6 +121,7 @@ template <Type Kind>
 Task<Result<>> Size(Call& call) {
   NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
   NEAP_CO_TRY(co_await table.CheckMended());
+  if (!table.counted()) NEAP_CO_TRY(co_await table.Count());
   co_return call.Answer(table.size());
 }
 
@@ -117,11 +139,12 @@ Task<Result<>> Has(Call& call) {
 template <Type Kind>
 Task<Result<>> Remove(Call& call) {
   NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
-  const std::uint64_t before = table.size();
+  std::size_t removed = 0;
   for (const std::string_view member : call.args.subspan(2)) {
-    NEAP_CO_TRY(co_await table.Erase(member));
+    NEAP_CO_LET(const bool was_there, co_await table.Erase(member));
+    removed += was_there ? 1 : 0;
   }
-  call.reply.Integer(before - table.size());
+  call.reply.Integer(removed);
   co_return table.Save();
 }
 
@@ -129,6 +152,7 @@ template <Type Kind>
 Task<Result<>> RandomMembers(Call& call) {
   NEAP_CO_LET(const Draw draw, Draw::Parse(call.args, Kind == Type::kHash ? "withvalues" : ""));
   NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
+  if (!table.counted()) NEAP_CO_TRY(co_await table.Count());
   const Contents contents = draw.with_values ? Contents::kKeysAndValues : Contents::kKeys;
   NEAP_CO_LET(const auto pool, co_await table.Sample(draw.Pool(table.size()), contents));
   co_return co_await draw.Reply(call, pool.size(), table.size(), [&](std::uint64_t at) {
@@ -142,7 +166,7 @@ Task<Result<>> Scan(Call& call) {
   MemberScan scan(call);
   NEAP_CO_TRY(scan.ParseCursor());
   NEAP_CO_LET(Table table, co_await Open<Table>(call, call.key(), Kind));
-  NEAP_CO_TRY(scan.ParseOptions(table.existed()));
+  NEAP_CO_TRY(scan.ParseOptions(table.existed(), /*takes_novalues=*/Kind == Type::kHash));
   const auto add = [&scan](const Item& item) {
     return Kind == Type::kHash ? scan.Add(item.key, item.value) : scan.Add(item.key);
   };
@@ -218,6 +242,7 @@ std::span<const DataCommand> TableCommands() {
       {{"hlen", 2, kRead, kOne}, Size<Type::kHash>},
       {{"hexists", 3, kRead, kOne}, Has<Type::kHash, false>},
       {{"hdel", -3, kRestate, kOne}, Remove<Type::kHash>},
+      {{"hgetdel", -5, kRestate, kOne}, GetAndDelete},
       {{"hrandfield", -2, kRead, kOne}, RandomMembers<Type::kHash>},
       {{"hscan", -3, kRead, kOne}, Scan<Type::kHash>},
 

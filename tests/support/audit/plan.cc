@@ -18,8 +18,9 @@ std::size_t Skewed(Random& random, std::size_t count) {
 std::vector<Step> Planner::Read(const Tenant& tenant, std::size_t index) const {
   const auto get = [&](std::size_t family, char letter) {
     if (collected_) letter = absl::ascii_toupper(letter);
+    const std::string tag = tenant.tagged ? fmt::format("{{{}}}", index) : std::to_string(index);
     return Step{Verb::kGet,
-                fmt::format("{}/{}/{}{}", tenant.name, family % tenant.families, letter, index)};
+                fmt::format("{}/{}/{}{}", tenant.name, family % tenant.families, letter, tag)};
   };
   const std::size_t family = index / kRoles;
   if (RoleOf(index) == Role::kPair) return {get(family, 'a'), get(family + 1, 'z')};

@@ -14,6 +14,8 @@ struct Tenant {
   std::string name;
   std::string password;
   std::uint32_t families = 1;
+  bool tagged =
+      false;  // The keys of a pair share a hash tag, as partitions need. Not if collected.
 };
 
 // A key as a history names it: "database/family/name".

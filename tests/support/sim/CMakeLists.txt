@@ -1,1 +1,1 @@
-neap_part(sim USES neap_io)
+neap_part(sim USES neap_io OpenSSL::Crypto)

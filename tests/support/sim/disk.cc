@@ -69,6 +69,12 @@ class Disk::File final : public io::File, public std::enable_shared_from_this<Fi
     return Copy(inode_->cached(), offset, size);
   }
 
+  Task<std::optional<Bytes>> TryRead(io::Runtime& /*loop*/, std::uint64_t offset,
+                                     std::size_t size) override {
+    const Result<Bytes> bytes = co_await Read(offset, size, io::Lane::kRead);
+    co_return bytes && bytes->size() == size ? std::optional(*bytes) : std::nullopt;
+  }
+
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane) override {
     return Later(disk_.conditions_.latency, [=, this] { return WriteNow(offset, bytes.view()); });
   }

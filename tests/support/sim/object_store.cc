@@ -18,17 +18,29 @@ void Retire(Bucket& bucket, const std::string& name) {
 
 }  // namespace
 
+bool Bucket::Takes(const std::string& name, const Sent& put) const {
+  const auto found = objects.find(name);
+  return !put.reservation || (found != objects.end() && found->second.view() == *put.reservation);
+}
+
 // Once sent, a request is served whatever becomes of its caller.
 template <class Serve>
-Task<std::invoke_result_t<Serve, Bucket&>> ObjectStore::Call(Serve serve) {
+Task<std::invoke_result_t<Serve, Bucket&>> ObjectStore::Call(
+    Serve serve, std::optional<std::pair<std::string, Bucket::Sent>> put) {
   using Reply = std::invoke_result_t<Serve, Bucket&>;
   if (!conditions_.reachable || bucket_.down) co_return co_await TimeOut();
-  const bool late = random_.Chance(conditions_.late_request_chance);
+  const bool delayed =
+      put && !bucket_.delays.empty() && put->first.find(bucket_.delays) != std::string::npos;
+  if (delayed) bucket_.delays.clear();
+  const bool late = delayed || random_.Chance(conditions_.late_request_chance);
   const bool busy = random_.Chance(conditions_.slow_down_chance);
-  const Duration way = (late ? kLateRequest : conditions_.latency).Draw(random_);
+  const Duration way =
+      delayed ? bucket_.delay : (late ? kLateRequest : conditions_.latency).Draw(random_);
   const auto reply = std::make_shared<std::optional<Reply>>();
-  runtime_.timeline().After(way, [&bucket = bucket_, serve, busy, reply] {
+  const auto sent = put ? std::optional(bucket_.on_their_way.insert(*put)) : std::nullopt;
+  runtime_.timeline().After(way, [&bucket = bucket_, serve, busy, reply, sent] {
     ++bucket.requests;
+    if (sent) bucket.on_their_way.erase(*sent);
     if (bucket.refuses_credentials) {
       *reply = Fail(ErrorKind::kInvalid, "the store refuses the credentials");
     } else if (busy) {
@@ -48,14 +60,36 @@ Task<Failure> ObjectStore::TimeOut() {
   co_return Fail(ErrorKind::kUnknown, "the store does not answer");
 }
 
-Task<Result<>> ObjectStore::Put(std::string name, Bytes bytes) {
-  NEAP_CHECK(io::IsObjectName(name) && bytes.size() <= kMostObjectBytes);
-  return Call([name, bytes](Bucket& bucket) -> Result<> {
+Task<Result<>> ObjectStore::Send(std::string name, Bucket::Sent put) {
+  NEAP_CHECK(io::IsObjectName(name) && put.bytes.size() <= kMostObjectBytes);
+  const auto serve = [name, put](Bucket& bucket) -> Result<> {
     if (bucket.full) return Fail(ErrorKind::kUnavailable, "the store is full");
+    if (!bucket.Takes(name, put)) return Fail(ErrorKind::kNotFound, "{} is not reserved", name);
     Retire(bucket, name);
-    bucket.objects[name] = bytes;
+    bucket.objects[name] = put.bytes;
     return {};
+  };
+  return Call(serve, std::pair(std::move(name), std::move(put)));
+}
+
+Task<Result<>> ObjectStore::Put(std::string name, Bytes bytes) {
+  return Send(std::move(name), {std::move(bytes)});
+}
+
+Task<Result<std::optional<std::string>>> ObjectStore::Reserve(std::string name) {
+  NEAP_CHECK(io::IsObjectName(name));
+  const Bytes unique(fmt::format("{:0{}x}", random_.Next(), kReservationBytes));
+  return Call([name, unique](Bucket& bucket) -> Result<std::optional<std::string>> {
+    if (bucket.full) return Fail(ErrorKind::kUnavailable, "the store is full");
+    const Bytes& found = bucket.objects.try_emplace(name, unique).first->second;
+    if (found.size() != kReservationBytes) return std::nullopt;
+    return std::string(found.view());
   });
+}
+
+Task<Result<>> ObjectStore::Fill(std::string name, std::string reservation, Bytes bytes) {
+  NEAP_CHECK(bytes.size() > kReservationBytes);
+  return Send(std::move(name), {std::move(bytes), std::move(reservation)});
 }
 
 Task<Result<Bytes>> ObjectStore::Get(std::string name) {

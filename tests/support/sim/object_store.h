@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,19 @@ namespace neap::sim {
 
 // It outlives every machine. Tests may read and change it.
 struct Bucket {
+  struct Sent {
+    Bytes bytes;
+    std::optional<std::string> reservation;
+  };
+
+  // Whether the put would be stored if it arrived now.
+  [[nodiscard]] bool Takes(const std::string& name, const Sent& put) const;
+
   std::map<std::string, Bytes> objects;
+  std::multimap<std::string, Sent> on_their_way;  // Puts that have yet to arrive.
+  // The next put with this in its name, other than a reservation, gets no answer and takes so long.
+  std::string delays;
+  Duration delay = 1min;
   bool down = false;
   bool full = false;
   bool refuses_credentials = false;
@@ -35,6 +48,8 @@ class ObjectStore final : public io::ObjectStore {
       : runtime_(runtime), random_(runtime.timeline().random()), bucket_(bucket) {}
 
   Task<Result<>> Put(std::string name, Bytes bytes) override;
+  Task<Result<std::optional<std::string>>> Reserve(std::string name) override;
+  Task<Result<>> Fill(std::string name, std::string reservation, Bytes bytes) override;
   Task<Result<Bytes>> Get(std::string name) override;
   Task<Result<Listing>> List(std::string folder) override;
   Task<Result<>> Delete(std::string name) override;
@@ -44,7 +59,9 @@ class ObjectStore final : public io::ObjectStore {
 
  private:
   template <class Serve>
-  Task<std::invoke_result_t<Serve, Bucket&>> Call(Serve serve);
+  Task<std::invoke_result_t<Serve, Bucket&>> Call(
+      Serve serve, std::optional<std::pair<std::string, Bucket::Sent>> put = {});
+  Task<Result<>> Send(std::string name, Bucket::Sent put);
   Task<Failure> TimeOut();
 
   Runtime& runtime_;

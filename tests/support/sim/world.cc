@@ -1,5 +1,7 @@
 #include "sim/world.h"
 
+#include "sim/secrets.h"
+
 namespace neap::sim {
 
 Machine::Machine(std::string name, Timeline& timeline, Fabric& fabric, ConsensusStore& store)
@@ -26,6 +28,8 @@ void Machine::LosePower() {
   for (Disk& disk : disks_) disk.LosePower();
   runtime_.ResetBootClock();
 }
+
+World::World(std::uint64_t seed) : timeline_(seed) { SeedSecrets(seed); }
 
 World::~World() {
   for (Machine& machine : machines_) machine.Kill();

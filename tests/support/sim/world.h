@@ -72,7 +72,7 @@ class Machine {
 
 class World {
  public:
-  explicit World(std::uint64_t seed = 1) : timeline_(seed) {}
+  explicit World(std::uint64_t seed = 1);
   World(const World&) = delete;
   World& operator=(const World&) = delete;
   ~World();

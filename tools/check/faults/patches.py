@@ -48,7 +48,7 @@ class PatchNemesis(Nemesis):
         return sorted((self.cluster.data(host) / "files").glob(pattern), key=size_of)
 
     def kill_in_mid_job(self) -> None:
-        """The first host that is seen to be writing a job's output, as primary or as backup."""
+        """The first host that is seen to be writing a job's output, as primary or as follower."""
         end = time.time() + AIM_S
         while time.time() < end:
             for host in set(HOSTS) - self.held:

@@ -1,6 +1,6 @@
 // A channel receives any bytes at all, and must decode or refuse them.
 //
-// Requests that decode go on to a running primary, backup or worker, which must stay up. Only a
+// Requests that decode go on to a running primary, follower or worker, which must stay up. Only a
 // catalog record in a message is put right first: members take those on trust, as if from etcd.
 #include "control/messages.h"
 #include "files/fetcher.h"
@@ -97,7 +97,7 @@ void Deliver(const std::vector<Request>& requests, const Address& node, Duration
   sim::Machine& sender = cluster.world().AddMachine("sender");
   const auto channel = std::make_shared<rpc::Channel>(
       sender.runtime(), sender.network().Dial(node, io::Audience::kMembers), nullptr);
-  // All go at once, or the real primary would take its backup back between Attach and Append.
+  // All go at once, or the real primary would take its follower back between Attach and Append.
   const catalog::Database record = cluster.Record();
   for (const Request& request : requests) request(*channel, record);
   cluster.world().RunFor(rest);
@@ -144,7 +144,7 @@ void Fuzz(std::string_view input) {
   Tapped(&handlers).tap->receiver->OnData(input);
   Deliver(for_host, "host-0:2");
   Deliver(for_replicas, "host-0:2");
-  // A backup that has believed a forged entry must be evicted before the primary can go on. If it
+  // A follower that has believed a forged entry must be evicted before the primary can go on. If it
   // leads instead, it may answer anything, but must stay up.
   Deliver(for_replicas, "host-1:2", forged_entries ? r::kCatchUp + 1s : 1s,
           forged_entries && take_over);

@@ -12,8 +12,8 @@ constexpr table::Expiry kNow{1000ms};
 
 std::string Key(int number) { return fmt::format("key:{:03}", number); }
 
-std::string SoundRun(const table::Style& style, int keys) {
-  table::Writer writer(style, 256);
+std::string SoundRun(const table::Style& style, int keys, Format format = Format::kV5) {
+  table::Writer writer(style, 256, format);
   for (int i = 0; i < keys; ++i) {
     const std::string key = Key(i);
     const std::string value(i, 'v');
@@ -34,6 +34,12 @@ Task<Result<>> Read(std::string_view bytes, table::Cache& cache) {
   NEAP_CO_LET(const auto run, co_await table::Run::Open(AsInput(bytes).source, cache));
   for (const std::string& key : {Key(1), Key(20), run->summary().last_key}) {
     if (!run->GetCached(table::Probe(key))) NEAP_CO_TRY(co_await run->Get(table::Probe(key)));
+  }
+  table::Trail trail;
+  for (const std::string& key : {Key(2), Key(40), Key(30)}) {
+    table::Probe probe(key);
+    probe.trail = &trail;
+    NEAP_CO_TRY(co_await run->Get(probe));
   }
   const auto cursor = run->Scan(Key(1));
   for (int step = 1;; ++step) {
@@ -69,8 +75,9 @@ void Fuzz(std::string_view input) {
   Drain drain;
   Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kMerge, .now = kNow},
                                   {{AsInput(input), AsInput(other)}}, drain)));
-  Expect(world.Run(table::Compact(runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow},
-                                  {{AsInput(other), AsInput(input)}}, drain)));
+  Expect(world.Run(table::Compact(
+      runtime, {.kind = table::Plan::Kind::kRewrite, .now = kNow, .format = Format::kV6},
+      {{AsInput(other), AsInput(input)}}, drain)));
 }
 
 std::vector<std::string> Seeds() {
@@ -78,6 +85,8 @@ std::vector<std::string> Seeds() {
   const auto symbols = std::make_shared<table::Symbols>(table::Symbols::Of(texts).value());
   return {SoundRun({Compression::kLz4, table::Layout::kLoose}, 50),
           SoundRun({Compression::kLz4, table::Layout::kLoose, symbols}, 50),
+          SoundRun({Compression::kLz4, table::Layout::kLoose}, 50, Format::kV6),
+          SoundRun({Compression::kLz4}, 160, Format::kV6),
           SoundRun({Compression::kNone}, 0),
           SoundRun({Compression::kNone}, 30),
           SoundRun({Compression::kLz4}, 50),

@@ -22,7 +22,8 @@ import tempfile
 
 from . import judge, tamper, trial
 
-TOOLS = ("gcc", "etcd", "nft", "ip", "ss", "nsenter", "unshare", "setpriv", "openssl")
+TOOLS = ("gcc", "etcd", "nft", "ip", "ss", "nsenter", "unshare", "setpriv", "openssl",
+         "redis-server")
 
 
 def parse() -> argparse.Namespace:

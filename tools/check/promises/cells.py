@@ -83,7 +83,7 @@ def on_the_wire(op: Event) -> list[Command]:
         return [["MULTI"], *op["cmds"], ["EXEC"]]
     if "script" in op["form"]:
         head = ["EVALSHA", SCRIPT_SHA] if op["n"] % 2 else ["EVAL", SCRIPT]
-        keys = [1, "fail"] if op["form"] == "failing script" else [0]
+        keys = [1, op["cell"]] if op["form"] == "failing script" else [0]
         return [head + keys + [word for command in op["cmds"] for word in (len(command), *command)]]
     return list(op["cmds"])
 

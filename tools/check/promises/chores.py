@@ -208,6 +208,8 @@ class Operator:
                 return self.pen.probe("C1", False, f"{copy} could not be read for 45 s")
         wrong = tenants.cold_rows_are_right(copy)
         self.pen.probe("C1", wrong == [0], f"wrong cold rows in {copy}: {wrong}")
+        if how == "import":  # An RDB file has no scripts.
+            return
         known = wire.Roamer(copy).insist([["SCRIPT", "EXISTS", cells.SCRIPT_SHA]])
         self.pen.probe("W11", known == [[1]], f"{copy} knows the script: {known}")
 

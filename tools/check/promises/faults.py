@@ -548,8 +548,9 @@ class Damage(Deck):
             self._flip(chance.sample(paths, min(len(paths), 2)), chance)
 
     def damage_the_only_copy_of_a_new_file(self, host: str, chance: random.Random) -> None:
-        """A flush waits for a paused backup until the other has let go of its file, and can't fetch
-        it again. Then all hosts are killed, and the files that only this one has are damaged."""
+        """A flush waits for a paused follower until the other has let go of its file, and can't
+        fetch it again. Then all hosts are killed, and the files that only this one has are damaged.
+        """
 
         def names(hosts: Sequence[str]) -> dict[str, str]:
             return {
@@ -560,15 +561,16 @@ class Damage(Deck):
             }
 
         self.fleet.ask("db", "move", "hot", "--to", host, "--timeout", "10s")
-        backups = [
+        followers = [
             one
             for one in (self.fleet.ask("db", "show", "hot") or {}).get("in_sync", [])
             if one != host
         ]
         others, before = [one for one in HOSTS if one != host], names([host])
         with contextlib.ExitStack() as until_the_kill:
-            with self.levers.fault("SIGSTOP", backups[:1], using="pause"), self.levers.paused(ETCD):
-                self.fleet.signal(signal.SIGSTOP, *backups[:1])
+            with (self.levers.fault("SIGSTOP", followers[:1], using="pause"),
+                  self.levers.paused(ETCD)):
+                self.fleet.signal(signal.SIGSTOP, *followers[:1])
                 time.sleep(chance.choice((1, 5, 5)))
                 for one in others:
                     until_the_kill.enter_context(

@@ -23,7 +23,7 @@ from typing import Any
 from . import names
 from .delays import DelayLine, device_of
 from .record import Pen
-from .wire import ADDRESS, ETCD, HOSTS, NODES, SUBNET, TWIN, WORKERS
+from .wire import ADDRESS, ETCD, HOSTS, NODES, OUTSIDE, TWIN, WORKERS
 
 WRITE, SYNC, READ, RENAME, UNLINK, CREATE, SYNC_FOLDER = (
     1 << bit for bit in range(7)
@@ -195,7 +195,7 @@ class Fleet:
             lines=[
                 "link set lo up",
                 "link add switch address 02:00:00:00:07:fe up type bridge",
-                f"address add {SUBNET}254/24 dev switch",
+                f"address add {OUTSIDE}/24 dev switch",
             ],
         )
         for node in ADDRESS:

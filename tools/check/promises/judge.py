@@ -7,10 +7,15 @@ from . import record, saved_list, wire
 from .saved_list import Promise
 from .verdicts import operating, replies
 from .verdicts.answers import counters, expiry, histories, messages
+from .verdicts.billing import bills
+from .verdicts.copies import erasure, moments
+from .verdicts.edits import edits
 from .verdicts.hearing import Hearing
+from .verdicts.ledgers import gaps, last_power_loss, ledgers, rewinds
+from .verdicts.live_import import live_import
 from .verdicts.observations import apply_rules
 from .verdicts.purging import purging
-from .verdicts.rewrites import phases, rewrites, schedule
+from .verdicts.rewrites import phases, retries, rewrites, schedule
 from .verdicts.service import rest, service
 
 RULES = replies.RULES | operating.RULES
@@ -21,8 +26,9 @@ def observations(hearing: Hearing) -> None:
 
 
 # `rest` comes last, since it draws on what the others have found.
-CHECKS = (histories, counters, expiry, messages, purging, rewrites, phases, schedule, service,
-          observations, rest)
+CHECKS = (moments, histories, counters, edits, expiry, messages, bills, purging, erasure, rewrites,
+          phases, schedule, retries, ledgers, gaps, rewinds, last_power_loss, live_import,
+          service, observations, rest)
 
 
 def summary(hearing: Hearing) -> Iterator[str]:
@@ -31,6 +37,7 @@ def summary(hearing: Hearing) -> Iterator[str]:
         counts[one["what"]] += one["n"]
     requests = (
         events["op"] + events["tick"] + events["life"] + events["look"] + events["published"]
+        + events["edit"] + events["entry"]
     )
     refusals = collections.Counter(
         re.sub(
@@ -58,6 +65,9 @@ def summary(hearing: Hearing) -> Iterator[str]:
         f"markers: {len(events['marker'])}; searches of all disks: {len(events['sweep'])}; also"
         f" {dict(counts)}"
     )
+    if watched := sum(one["t"] - one["t0"] for one in events["cpu"]):
+        waited = sum(one["waited"] for one in events["cpu"])
+        yield f"the hosts' loops waited for a core for {waited / watched:.0%} of the time"
     yield f"commonest errors: {refusals.most_common(6)}"
 
 

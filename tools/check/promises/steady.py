@@ -10,8 +10,10 @@ import os
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from . import wire
+from .fleet import until
 from .local import Local
 from .record import Pen
 
@@ -75,6 +77,27 @@ def run(program: str, folder: str, pen: Pen) -> None:
             asks=asks,
         )
 
+    def watch_retries() -> None:
+        """Every database wants a job at once, and there is no worker until the waits are long."""
+        def rewrites() -> list[float]:
+            for entry in os.scandir(folder + "/host-0/files"):
+                with contextlib.suppress(OSError):
+                    if not entry.name.endswith(".part") and entry.stat().st_mtime > began:
+                        made.setdefault(entry.stat().st_size // SIZE_STEP, entry.stat().st_mtime)
+            return list(made.values())
+
+        made: dict[int, float] = {}
+        # A due rewrite waits a hundredth of its interval at most, which is too short to time.
+        neap("db", "set", "--all", "--interval", "1h", "--yes")
+        cluster.kill(*(name for name in cluster.nodes() if "worker" in name))
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda i: neap("db", "purge", f"idle{i}"), range(DATABASES)))
+        time.sleep(6)
+        began = time.time()
+        neap(*start)
+        until(lambda: len(rewrites()) >= DATABASES, 30)
+        pen("retries", jobs=DATABASES, rewrites=rewrites())
+
     start = (
         "up",
         "--dir",
@@ -124,4 +147,5 @@ def run(program: str, folder: str, pen: Pen) -> None:
     time.sleep(1.1 * INTERVAL_S)
     neap(*start)
     watch("a power loss", dark_since)
+    watch_retries()
     cluster.kill(*cluster.nodes())

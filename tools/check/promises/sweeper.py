@@ -163,3 +163,17 @@ def watch_lag(pen: Pen, stop: Flag) -> None:
         time.sleep(0.02)
         if (late := time.time() - began - 0.02) > 0.03:
             pen("lag", t0=began, seconds=late)
+
+
+def watch_cpu_waits(fleet: Fleet, pen: Pen, stop: Flag) -> None:
+    """A busy host can be short of CPU while a sleeper wakes on time. This excuses nothing."""
+    last: dict[int, list[float]] = {}
+    while not stop.wait(2):
+        for host in wire.HOSTS:
+            pid = fleet.processes[host].pid
+            with contextlib.suppress(OSError), open(f"/proc/{pid}/schedstat") as file:
+                now = [time.time(), *(int(ns) / 1e9 for ns in file.read().split()[:2])]
+                if before := last.get(pid):
+                    pen("cpu", host=host, t0=before[0], ran=now[1] - before[1],
+                        waited=now[2] - before[2])
+                last[pid] = now

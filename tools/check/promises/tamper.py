@@ -8,9 +8,14 @@ from typing import Any
 from . import record
 from .record import Event, Record
 from .verdicts.answers import counters, expiry, histories, messages
+from .verdicts.billing import bills
+from .verdicts.copies import erasure, moments
+from .verdicts.edits import edits
 from .verdicts.hearing import Hearing, grouped
+from .verdicts.ledgers import gaps, last_power_loss, ledgers, rewinds
+from .verdicts.live_import import live_import
 from .verdicts.purging import purging
-from .verdicts.rewrites import phases, rewrites, schedule
+from .verdicts.rewrites import phases, retries, rewrites, schedule
 from .verdicts.service import rest, service
 
 Forge = Callable[[Record], None]
@@ -259,6 +264,93 @@ def a_herd_that_the_capped_pool_smoothed(events: Record) -> None:
 @forgery("S9", service)
 def a_slow_recovery(events: Record) -> None:
     first(events["recovery"], lambda one: one["seconds"])["seconds"] = 21
+
+
+@forgery("W43", edits)
+def a_patch_that_was_lost(events: Record) -> None:
+    history = [one for one in events["edit"] if one["db"] == "weekly"]
+    write = next(one for one, read in zip(history, history[1:])
+                 if one["command"][0] == "SETRANGE" and read["command"] == ["GET", one["key"]]
+                 and one["out"] == read["out"] == "ok")
+    write["command"][3] = write["command"][3].replace("e", "f")
+
+
+@forgery("C11", moments)
+def a_misdated_snapshot(events: Record) -> None:
+    events["fault"] = []
+    first(events["unarchived"])["moment"] -= 30
+
+
+@forgery("C14", ledgers)
+def a_restore_that_stops_short(events: Record) -> None:
+    events["fault"], restored = [], events["ledger restored"][-1]
+    restored["numbers"] = sorted(restored["numbers"])[:-20]
+
+
+@forgery("C14", ledgers)
+def a_restore_that_goes_too_far(events: Record) -> None:
+    events["fault"], restored = [], events["ledger restored"][-1]
+    restored["numbers"] += [one["number"] for one in events["entry"]
+                            if one["db"] == restored["source"] and one["out"] == "ok"]
+
+
+@forgery("C14", ledgers)
+def a_restore_that_skips_a_write(events: Record) -> None:
+    restored = events["ledger restored"][-1]
+    entries = grouped(events["entry"], "db", "out")[restored["source"], "ok"]
+    restored["numbers"].remove(entries[0]["number"])
+
+
+@forgery("C14", gaps)
+def a_gap_with_no_cause(events: Record) -> None:
+    events["fault"] = []
+    events["command"].append(dict(words=["--at", "0"], said="its log has a gap at that time"))
+
+
+@forgery("C15", ledgers)
+def an_old_mark(events: Record) -> None:
+    events["fault"] = []
+    restored = first(events["ledger restored"], lambda one: one["marks_every"])
+    events["ledger restored"].append(restored | {"at": restored["at"] + 30})
+
+
+@forgery("W47", live_import)
+def half_of_an_imported_transaction(events: Record) -> None:
+    events["glimpse"][-1]["counts"][0] += 1
+
+
+@forgery("W47", live_import)
+def a_key_that_the_import_lacks(events: Record) -> None:
+    first(events["import compared"])["copy"].popitem()
+
+
+@forgery("C16", rewinds)
+def an_undo_that_undoes_nothing(events: Record) -> None:
+    rewind = first(events["rewound"], lambda one: len(set(one["undone"]) - set(one["numbers"])) > 9)
+    rewind["undone"] = rewind["numbers"]
+
+
+@forgery("C17", last_power_loss)
+def a_site_that_comes_back_stale(events: Record) -> None:
+    read = first(events["ledger read"], lambda one: one["lost_at"])
+    read["numbers"] = sorted(read["numbers"])[:-100]
+
+
+@forgery("B11", retries)
+def retries_in_a_herd(events: Record) -> None:
+    watch = first(events["retries"])
+    watch["rewrites"] = [watch["t"] + (one - watch["t"]) / 10 for one in watch["rewrites"]]
+
+
+@forgery("P18", erasure)
+def a_value_left_in_the_archive(events: Record) -> None:
+    marker = first(events["marker"], lambda marker: marker["db"] == "quiet")
+    first(events["archive searched"])["found"][marker["id"]] = "an object"
+
+
+@forgery("M7", bills)
+def requests_billed_twice(events: Record) -> None:
+    events["bill"][-1]["requests"] *= 2
 
 
 @forgery("S12", rest)

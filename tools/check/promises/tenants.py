@@ -12,7 +12,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from . import cells, sweeper, wire
+from . import cells, edits, sweeper, wire
 from .record import Flag, Pen
 from .wire import Command
 
@@ -117,7 +117,9 @@ def expire(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
             (400, 900, 2500)
         )
         keys.append(key)
-        if chance.random() < 0.5:
+        if chance.random() < 0.3:  # The key ends with its last field.
+            asked = roamer.ask("HSETEX", key, "PX", life_ms, "FIELDS", 2, "f", "v", "g", "v")
+        elif chance.random() < 0.5:
             asked = roamer.ask("SET", key, "v", "PX", life_ms)
         else:
             asked = roamer.ask(
@@ -218,7 +220,8 @@ def marker_recipes(key: bytes, marker: bytes) -> list[tuple[str, list[Command], 
 
 
 def plant_markers(
-    db: str, chance: random.Random, pen: Pen, stop: Flag, pause_s: float = 0.15
+    db: str, chance: random.Random, pen: Pen, stop: Flag, pause_s: float = 0.15,
+    place_form: bytes = b"%05d/",
 ) -> None:
     """Writes markers, and removes each a while later. It gives one up if a request is lost, since
     that may land at any time."""
@@ -234,7 +237,7 @@ def plant_markers(
 
     while not stop.wait(chance.expovariate(1 / pause_s)):
         name, marker = sweeper.new_marker(), sweeper.new_marker()
-        place = b"%05d/" % chance.randrange(cells.COLD_ROWS)
+        place = place_form % chance.randrange(cells.COLD_ROWS)
         key, way = place + name, chance.choice(
             ("DEL", "overwrite", "expiry", "DELRANGE", "FLUSHDB", "RENAME", "removal", "removal")
         )
@@ -281,6 +284,23 @@ def plant_markers(
                         written=written,
                         deleted=time.time() + 0.5 * (way == "expiry"),
                     )
+
+
+def plant_expiring_fields(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
+    """Each is in a hash that stays, and that nobody touches afterwards."""
+    roamer = wire.Roamer(db, chance=chance)
+    for number in itertools.count():
+        if stop.wait(1):
+            return
+        key, life_s = f"{chance.randrange(cells.COLD_ROWS):05d}/fields:{number}", 1 + number % 8
+        name, value = sweeper.new_marker(), sweeper.new_marker()
+        roamer.ask("HSET", key, "stays", "v")
+        ends = int(time.time()) + life_s
+        asked = roamer.ask("HSETEX", key, "EXAT", ends, "FIELDS", 1, name, value)
+        if asked["out"] == "ok":
+            for marker, what in ((name, "a field's name"), (value, "a field's value")):
+                pen("marker", db=db, id=sweeper.name_of(marker), what=what, way="expiry",
+                    written=asked["t0"], deleted=max(ends, asked["t1"]))
 
 
 def plant_rarer_markers(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
@@ -425,7 +445,9 @@ def loops_of(db: str, seed: int) -> list[Loop]:
     if not tenant.clients:
         return loops + [plant_rarer_markers]
     loops += [expire, publish, subscribe, subscribe, client("w", "waiter", seed, 0.1)]
+    loops += [plant_expiring_fields]
     loops += [client(f"u{i}", "usual", seed, tenant.pause_s) for i in range(tenant.clients)]
     loops += [client(f"f{i}", "whole", seed, 0.4) for i in range(2)]
     loops += [scatter] * (db == "sliced")
-    return loops + [client(f"g{i}", "large", seed, 1.0) for i in range(2 * tenant.large)]
+    loops += [client(f"g{i}", "large", seed, 1.0) for i in range(2 * tenant.large)]
+    return loops + [edits.edit, edits.dump_and_restore] * (db in edits.DATABASES)

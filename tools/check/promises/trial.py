@@ -13,18 +13,23 @@ from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import cells, chores, drills, faults, record, steady, sweeper, tenants, wire
+from . import (cells, chores, drills, edits, faults, live_import, partitioned, record, steady,
+               sweeper, tenants, wire)
 from .aims import AtJobs, AtPrimaries
+from .billing import Billing
+from .copies import Copies
 from .drills import Drills
 from .false_claims import FalseClaims
 from .fleet import RESTLESS, Fleet, shell, until
 from .lasting import Lasting
+from .ledgers import LEDGERS, PARTITIONED, Ledgers
 from .lone import Lone
 from .mixups import Mixups
 from .old_members import OldMembers
 from .operating import Operating
 from .replica_counts import ReplicaCounts
 from .replies import Replies
+from .rewinds import Rewinds
 from .safeguards import Safeguards
 from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
@@ -75,6 +80,15 @@ class Trial:
             self.fleet, self.pen, self.urgent
         )
         self.damage = faults.Damage(self.levers)
+        self.copies, self.billing = Copies(self.operator), Billing(self.fleet, self.pen)
+        # The last release has no partitions.
+        self.partitioned = None if options.upgrade_from else partitioned.Partitioned(self.operator)
+        self.databases = DATABASES + [partitioned.DB] * bool(self.partitioned)
+        self.ledgers = Ledgers(self.operator, self.copies)
+        self.live_import = live_import.LiveImport(self.operator)
+        self.later_databases: list[str] = []  # They have clients of their own.
+        self.stop_ledgers = threading.Event()
+        self.later_load: list[threading.Thread] = []
 
     def chance_for(self, *purpose: Any) -> random.Random:
         """What one step draws does not depend on how the others turned out."""
@@ -107,13 +121,17 @@ class Trial:
         load.append(
             self.fork(tenants.run_all, "hot", [tenants.flood], -self.seed, self.pen, self.stop_load)
         )
+        if self.partitioned:
+            load.append(self.fork(tenants.run_all, partitioned.DB, partitioned.loops(self.seed),
+                                  self.seed, self.pen, self.stop_load))
         sweeps = self.fork(
-            sweeper.Sweeper(self.fleet, self.pen).run, DATABASES, self.stop_sweeps, self.urgent
+            sweeper.Sweeper(self.fleet, self.pen).run, self.databases, self.stop_sweeps, self.urgent
         )
         self.fork(sweeper.watch_lag, self.pen, self.stop_sweeps)
         self.fork(self.fleet.delay_line.run)
         self.thread(self.fleet.supervise)
         self.thread(self.count_desks)
+        self.thread(sweeper.watch_cpu_waits, self.fleet, self.pen, self.stop_sweeps)
         beside = [
             self.thread(steady.run, self.options.neap, self.fleet.scratch + "/steady", self.pen),
             self.thread(Lone(self).run),
@@ -122,6 +140,8 @@ class Trial:
             time.sleep(4)
             if self.options.upgrade_from:
                 self.roll_forward()
+            else:
+                self.use_the_new_format()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
             self.each_once([Safeguards, FalseClaims, ReplicaCounts, OldMembers])
@@ -132,8 +152,9 @@ class Trial:
             self.fleet.ask("pool", "set", "--worker-rate", "0")
             self.each_once([Replies, Operating])
             self.calm(load, sweeps)
-            for thread in beside:
+            for thread in beside:  # The new site takes their ports.
                 thread.join()
+            self.lose_power_and_read_back()
             self.pen("finished")
         except Stuck as why:
             self.pen.say(f"giving up: {why}")
@@ -183,6 +204,8 @@ class Trial:
                 f"{self.intervals[db]}s",
             )
             tenants.prepare(db)
+        if self.partitioned:
+            self.partitioned.create()
         self.recover("the start", time.time())
 
     def count_desks(self) -> None:
@@ -200,16 +223,16 @@ class Trial:
                     last[host] = now
 
     def recover(self, after: str, ended: float, victim: str | None = None,
-                databases: Sequence[str] = DATABASES) -> None:
+                databases: Sequence[str] = ()) -> None:
         """Notes how long after `ended` each database takes a write, and waits until all have every
         copy, undamaged."""
 
         def first_write(db: str) -> Any:
-            return (
-                wire.Roamer(db, timeouts=(2,)).insist([["SET", "probe", "x"], ["GET", "00000"]], 23)
-                and time.time() - ended
-            )
+            probes = [["SET", "probe", "x"], ["GET", "00000"]]
+            probes += [["DELRANGE", "probe", "probe~"]] * (db == partitioned.DB)
+            return wire.Roamer(db, timeouts=(2,)).insist(probes, 23) and time.time() - ended
 
+        databases = databases or self.databases
         for db, seconds in zip(databases, drills.side_by_side(first_write, databases)):
             shown = {} if seconds else self.fleet.ask("db", "show", db) or {}
             self.pen(
@@ -251,11 +274,12 @@ class Trial:
 
     def settle(self, verify: bool) -> None:
         problems: list[Any] = []
+        databases = self.databases + self.later_databases
 
         def whole() -> bool:
             self.shown = {one["name"]: one for one in self.fleet.ask("db", "list") or []}
             return all(
-                self.shown.get(db, {}).get("state") == "serving" for db in DATABASES
+                self.shown.get(db, {}).get("state") == "serving" for db in databases
             ) and all(map(self.fleet.ready, HOSTS))
 
         def sound() -> bool:
@@ -263,7 +287,7 @@ class Trial:
             problems = [
                 one[1:]
                 for one in drills.side_by_side(
-                    lambda db: self.fleet.neap("db", "verify", db), DATABASES
+                    lambda db: self.fleet.neap("db", "verify", db), databases
                 )
                 if one[0] != 0
             ]
@@ -341,6 +365,25 @@ class Trial:
         finish = ("upgrade", "--finish", "--old-expiries", "tenant")
         done = until(lambda: self.fleet.ask(*finish, limit=20), 180, 0.5)
         self.pen.probe("W25", done, f"`upgrade --finish` says {done}")
+        self.use_the_new_format()
+
+    def use_the_new_format(self) -> None:
+        self.thread(self.billing.run, self.chance_for("billing"), self.stop_load)
+        self.live_import.start_the_source()
+        self.add_load(self.live_import.write)
+        for db, partitions in LEDGERS.items():
+            self.ledgers.create(self.chance_for("create", db), db, partitions)
+            self.later_databases.append(db)
+            self.thread(self.ledgers.write, db, self.chance_for(db), self.stop_ledgers)
+        self.live_import.follow(self.chance_for("import"))
+        self.later_databases.append(live_import.DB)
+        self.add_load(self.live_import.watch)
+        self.copies.start_the_archive()
+        self.ledgers.await_the_archive()
+
+    def add_load(self, loop: Callable[..., None]) -> None:
+        chance = self.chance_for("load", len(self.later_load))
+        self.later_load.append(self.thread(loop, chance, self.stop_load))
 
     def storm(self) -> None:
         """Each round has an operator at work, damage to one host's data, and several faults that
@@ -365,6 +408,10 @@ class Trial:
                 [operator.clone, operator.back_up_and_restore],
                 [operator.purge],
                 [operator.purge, operator.short_lived],
+                [self.copies.restore_from_the_archive] * 2 + [self.copies.export_and_import],
+                *([self.partitioned.deck()] if self.partitioned else []),
+                *self.ledgers.decks(),
+                [Rewinds(self.ledgers).rewind_and_undo],
             )
         ]
 
@@ -415,6 +462,8 @@ class Trial:
         """No operator purges anything from here on, so the deadline is kept by periodic rewrites
         alone."""
         self.pen.say("calm")
+        self.thread(self.copies.keep_less)
+        self.thread(self.billing.read_the_bill, True)
         members = until(self.fleet.etcd_is_whole, 30, 0.5)
         if {"an etcd member emptied", "an etcd member rolled back"} & self.levers.inflicted:
             self.pen.probe(
@@ -427,15 +476,34 @@ class Trial:
         self.stop_load.set()
         for process in load:
             process.join(30)
-        lodger.join()
+        for thread in (lodger, *self.later_load):
+            thread.join()
+        finishing = self.thread(self.live_import.finish, self.chance_for("finish"))
         time.sleep(DEADLINE_S + 1.5)
         self.pen("end of the wait", rewrites=self.fleet.ask("rewrites"))
         self.stop_sweeps.set()
         sweeps.join(30)
+        self.billing.read_the_bill(calm=True)
+        self.copies.search_the_archive()
+        finishing.join()
+        self.count_partitions(PARTITIONED, self.ledgers.partitions)
+        if self.partitioned:
+            self.count_partitions(partitioned.DB, self.partitioned.partitions)
+
+    def count_partitions(self, db: str, wanted: int) -> None:
+        count = len((self.fleet.ask("db", "show", db) or {}).get("partitions", ()))
+        self.pen.probe("W45", count == wanted, f"{db} has {count} of {wanted} partitions")
+        self.pen("count", what=f"partitions of {db} at the end", n=count)
+
+    def lose_power_and_read_back(self) -> None:
+        names, lost_at = {one["name"] for one in self.fleet.ask("db", "list")}, time.time()
         with self.levers.killed(NODES, "power loss of all", self.chance):
-            pass
+            self.stop_ledgers.set()
+            self.ledgers.restore_the_site(lost_at, names)
         self.recover("the last power loss", time.time())
-        drills.side_by_side(self.read_back, DATABASES)
+        drills.side_by_side(self.read_back, self.databases)
+        self.ledgers.read_back()
+        self.live_import.compare(self.chance)
         self.settle(verify=True)
 
     def read_back(self, db: str) -> None:
@@ -446,6 +514,8 @@ class Trial:
             | set(map(cells.large_cell, ages))
             | {"whole"}
         )
+        if spread := db == partitioned.DB:
+            names = set(map(partitioned.tagged, names))
         roamer = wire.Roamer(db)
         for cell in map(cells.Cell, sorted(names)) if db != "quiet" else ():
 
@@ -461,10 +531,12 @@ class Trial:
 
             if not until(read, 20):
                 return self.pen.probe("B1", False, f"{cell.name} of {db} can't be read at the end")
+        if db in edits.DATABASES:
+            edits.read_back(db, self.pen)
         self.pen("tick", db=db, final=True, **roamer.ask("INCR", "tick"))
         self.pen.probe(
             "B1",
-            (wrong := tenants.cold_rows_are_right(db)) == [0],
+            (wrong := (partitioned if spread else tenants).cold_rows_are_right(db)) == [0],
             f"wrong cold rows in {db} at the end: {wrong}",
         )
         with wire.Link(self.chance.choice(wire.hosts_of(db)), db) as link:
@@ -474,6 +546,12 @@ class Trial:
                 keys == sorted(set(keys)) == link.call("KEYS", "*")
                 and len(keys) == link.call("DBSIZE"),
                 f"SCAN, KEYS and DBSIZE agree on {db}'s {len(keys)} keys",
+            )
+            told = str(link.call("INFO", "all"))
+            self.pen.probe(
+                "W28",
+                f"db0:keys={len(keys)},expires=" in told and "cmdstat_dbsize:" in told,
+                f"INFO has that count of {db}, and the call",
             )
         asked = time.time()
         if shown := self.fleet.ask("db", "show", db):

@@ -21,6 +21,7 @@ ETCD = [f"etcd-{i}" for i in range(3)]
 NODES = HOSTS + WORKERS + ETCD
 TWIN = "twin"  # A spare machine, for a copy of a host.
 ADDRESS = {node: SUBNET + str(i + 1) for i, node in enumerate([*NODES, TWIN])}
+OUTSIDE = SUBNET + "254"  # Where clients and operators run.
 CLIENT_PORT = 7400
 LONE = "lone"  # A cluster on one machine: the host that clients use, and its database.
 ENDPOINT = {node: (address, CLIENT_PORT) for node, address in ADDRESS.items()} | {
@@ -129,12 +130,13 @@ class Link:
     raises OSError."""
 
     numbers = itertools.count()
+    raw = False  # Whether values come as their own bytes.
 
     def __init__(
         self, host: str, db: str, family: int = 0, timeout: float = 6, secret: str | None = None
     ) -> None:
         self.host, self.family, self.number = host, family, next(Link.numbers)
-        self.socket = socket.create_connection(ENDPOINT[host], timeout)
+        self.socket = socket.create_connection(ENDPOINT.get(host, (host, CLIENT_PORT)), timeout)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.replies = self.socket.makefile("rb")
         try:
@@ -165,7 +167,7 @@ class Link:
             return [self.read() for _ in range(int(rest))]
         if len(data := self.replies.read(int(rest) + 2)) < int(rest) + 2:
             raise ConnectionError("closed")
-        return shorten(data[:-2])
+        return data[:-2] if self.raw else shorten(data[:-2])
 
     def call(self, *command: Any) -> Any:
         self.send(command)

@@ -1,8 +1,11 @@
 #include "torture/bystanders.h"
 
+#include <deque>
+#include <map>
 #include <set>
 
 #include "base/rare.h"
+#include "torture/twin_counters.h"
 
 namespace neap::torture {
 namespace {
@@ -24,11 +27,46 @@ Task<Result<redis::Reply>> Accepted(Task<Result<redis::Reply>> call) {
   co_return Fail(ErrorKind::kUnavailable, "{}", reply.text);
 }
 
+// What a number of steps make of a string and a sorted set.
+struct Tinkered {
+  static constexpr std::size_t kFirstBytes = 2000;
+  static constexpr std::size_t kMembers = 150;
+  // It takes the step only if that is the next, so it may be sent again. It returns both values.
+  static constexpr std::string_view kScript = R"(
+      local step, first, members = tonumber(ARGV[1]), tonumber(ARGV[2]), tonumber(ARGV[3])
+      if redis.call('STRLEN', KEYS[1]) == (step == 0 and 0 or first + step) then
+        if step == 0 then redis.call('SET', KEYS[1], string.rep('.', first)) end
+        redis.call('APPEND', KEYS[1], '+')
+        redis.call('SETRANGE', KEYS[1], step * 37 % first, step % 10)
+        for n = 5 * step, 5 * step + 4 do
+          redis.call('ZADD', KEYS[2], n * 7919 % 1000, 'member-' .. n % members)
+        end
+      end
+      return redis.call('GET', KEYS[1]) .. table.concat(redis.call('ZRANGE', KEYS[2], 0, -1)))";
+
+  std::string Take(std::size_t step) {
+    text += '+';
+    text[step * 37 % kFirstBytes] = static_cast<char>('0' + (step % 10));
+    for (std::size_t n = 5 * step; n < 5 * (step + 1); ++n) {
+      scores[fmt::format("member-{}", n % kMembers)] = n * 7919 % 1000;
+    }
+    std::set<std::pair<std::size_t, std::string>> sorted;
+    for (const auto& [member, score] : scores) sorted.emplace(score, member);
+    std::string both = text;
+    for (const auto& [score, member] : sorted) both += member;
+    return both;
+  }
+
+  std::string text = std::string(kFirstBytes, '.');
+  std::map<std::string, std::size_t> scores;
+};
+
 }  // namespace
 
 void Bystanders::Start() {
   for (const Story story :
-       {&Bystanders::Listen, &Bystanders::GiveUp, &Bystanders::GiveUp, &Bystanders::KeepAQueue}) {
+       {&Bystanders::Listen, &Bystanders::GiveUp, &Bystanders::GiveUp, &Bystanders::KeepAQueue,
+        &Bystanders::Tinker, &Bystanders::CountTogether}) {
     scope_.Spawn(Repeat(story));
   }
   if (runtime_.random().Chance(kQuotaShare)) scope_.Spawn(Repeat(&Bystanders::Squeeze));
@@ -123,6 +161,27 @@ Task<Result<>> Bystanders::GiveUp(const Tenant& tenant) {
   co_return {};
 }
 
+Task<Result<>> Bystanders::CountTogether(const Tenant& tenant) {
+  constexpr std::size_t kConnections = 6;
+  const Address host = cluster_.AnyHost().record.client;
+  std::deque<redis::Client> clients;
+  while (clients.size() < kConnections) {
+    redis::Client& client = clients.emplace_back(runtime_, cluster_.outside().network(), host);
+    NEAP_CO_TRY(co_await client.LogIn(tenant.name, tenant.password, kPatience));
+  }
+  TwinCounters counters(fmt::format("counter {}", ++names_));
+  Random& random = runtime_.random();
+  for (int volley = 0; volley < 10 && counters.verdict(); ++volley) {
+    co_await io::Sleep(runtime_, random.Between(0ms, 500ms));
+    const Result<> answered = co_await ForEach(kConnections, kConnections, [&](std::size_t each) {
+      return counters.Ask(clients[each], random);
+    });
+    if (!answered) break;
+  }
+  if (!counters.verdict()) verdict_ = counters.verdict();
+  co_return {};
+}
+
 Task<Result<>> Bystanders::KeepAQueue(const Tenant& tenant) {
   const auto add_family = [](catalog::Database& record) -> Result<> {
     engine::Settings& settings = record.settings;
@@ -155,6 +214,31 @@ Task<Result<>> Bystanders::KeepAQueue(const Tenant& tenant) {
     co_await io::Sleep(runtime_, kFamilyTtl / 4);
   }
   Rare<"torture: a queue outlived its family's TTL">();
+  co_return {};
+}
+
+Task<Result<>> Bystanders::Tinker(const Tenant& tenant) {
+  const std::string text = fmt::format("{{tinkered-{}}}", ++names_);
+  const std::string scores = text + "scores";
+  Tinkered model;
+  std::string expected = model.Take(0);
+  std::unique_ptr<redis::Client> client;
+  for (std::size_t step = 0, tries = 0; step < 60 && tries < 150; ++tries) {
+    co_await io::Sleep(runtime_, runtime_.random().Between(0ms, 500ms));
+    if (!client || client->closed()) client = (co_await Connect(tenant)).value_or(nullptr);
+    if (!client) continue;
+    const Result<redis::Reply> both = co_await Accepted(
+        client->Call({"EVAL", Tinkered::kScript, "2", text, scores, std::to_string(step),
+                      std::to_string(Tinkered::kFirstBytes), std::to_string(Tinkered::kMembers)},
+                     kPatience));
+    if (!both) continue;
+    if (both->text != expected) {
+      verdict_ = Fail(ErrorKind::kDamaged, "small changes added up wrongly\n{} in {}, at step {}",
+                      text, tenant.name, step);
+      co_return {};
+    }
+    expected = model.Take(++step);
+  }
   co_return {};
 }
 

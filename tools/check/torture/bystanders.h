@@ -1,6 +1,7 @@
 // tools/check/torture/bystanders.h: clients whose answers the linearizability checker can't judge.
 //
-// They subscribe, give up on their commands, keep queues under a family's TTL, and meet a quota.
+// They subscribe, give up on their commands, count together, keep queues under a family's TTL, and
+// meet a quota.
 #pragma once
 
 #include <set>
@@ -32,6 +33,10 @@ class Bystanders {
   Task<Result<>> GiveUp(const Tenant& tenant);
   // In a family that was added, a queue lasts for the family's TTL from its last push.
   Task<Result<>> KeepAQueue(const Tenant& tenant);
+  // A string and a sorted set that only it changes, a little at a time, hold what it has made them.
+  Task<Result<>> Tinker(const Tenant& tenant);
+  // Connections that send at the same moment, and so share rounds, each count exactly once.
+  Task<Result<>> CountTogether(const Tenant& tenant);
   // For a moment, so that all other clients have some of their commands refused.
   Task<Result<>> Squeeze(const Tenant& tenant);
   Task<Result<>> SetQuota(const Tenant& tenant, std::uint64_t bytes);

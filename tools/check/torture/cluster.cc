@@ -163,6 +163,23 @@ void Cluster::Start(Node& node) {
   node.machine.Spawn(node.record.role == catalog::Role::kHost ? RunHost(node) : RunWorker(node));
 }
 
+archive::OpenStore Cluster::StoresOf(sim::Machine& machine) {
+  return [this, &machine](const catalog::ArchiveStore&) {
+    auto store = std::make_shared<sim::ObjectStore>(machine.runtime(), bucket);
+    store->conditions() = store_conditions;
+    stores_.push_back(store);
+    if (stores_mended_) MendStores();
+    return store;
+  };
+}
+
+void Cluster::MendStores() {
+  stores_mended_ = true;
+  for (const auto& opened : std::exchange(stores_, {})) {
+    if (const auto store = opened.lock()) store->conditions() = {.latency = {1ms, 10ms}};
+  }
+}
+
 Task<> Cluster::RunHost(Node& node) {
   sim::Machine& machine = node.machine;
   co_await io::Yield(machine.runtime());  // A paused machine starts nothing.
@@ -181,7 +198,8 @@ Task<> Cluster::RunHost(Node& node) {
                                                .cores = setup_.cores,
                                                .restless = true,
                                                .reads_by_lease = setup_.reads_by_lease,
-                                               .given_up = node.given_up});
+                                               .given_up = node.given_up,
+                                               .open_store = StoresOf(machine)});
   const Error error = (co_await node.host->Run()).error();
   spdlog::error("exits: {}", error.message);
   ++node.exits;

@@ -8,6 +8,7 @@
 #include "catalog/registration.h"
 #include "host/host.h"
 #include "pool/worker.h"
+#include "sim/object_store.h"
 #include "sim/world.h"
 #include "torture/setup.h"
 
@@ -101,6 +102,13 @@ class Cluster {
   // Whether an operator restarts hosts that do without a folder, and gives up lost folders.
   void SetTended(bool tended);
 
+  // The machine's way to the bucket.
+  [[nodiscard]] archive::OpenStore StoresOf(sim::Machine& machine);
+  // From then on, every request to the bucket is answered promptly.
+  void MendStores();
+
+  sim::Bucket bucket;
+  sim::ObjectStore::Conditions store_conditions;
   bool clock_has_stepped = false;
   static constexpr const char* kCopyPeer = "copy:7402";
   bool copy_runs = false;  // Or the host that it is a copy of has yet to restart.
@@ -128,6 +136,8 @@ class Cluster {
   std::vector<Node*> hosts_;
   std::vector<Node*> workers_;
   std::vector<Tenant> tenants_;
+  std::vector<std::weak_ptr<sim::ObjectStore>> stores_;
+  bool stores_mended_ = false;
 };
 
 }  // namespace neap::torture

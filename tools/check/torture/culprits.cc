@@ -4,7 +4,7 @@
 #include <array>
 
 #include "catalog/layout.h"
-#include "host/label.h"
+#include "host/custody/label.h"
 
 namespace neap::torture {
 namespace {

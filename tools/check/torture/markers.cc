@@ -11,15 +11,21 @@
 namespace neap::torture {
 namespace {
 
-enum Way : std::uint8_t { kDel, kOverwrite, kExpiry, kDelRange, kFlush };
-constexpr std::array<std::string_view, 5> kWays = {"DEL", "an overwrite", "expiry", "DELRANGE",
-                                                   "FLUSHDB"};
+enum Way : std::uint8_t { kDel, kOverwrite, kExpiry, kDelRange, kFlush, kFieldExpiry };
+constexpr std::array<std::string_view, 6> kWays = {"DEL",      "an overwrite", "expiry",
+                                                   "DELRANGE", "FLUSHDB",      "a field's expiry"};
 constexpr Duration kPatience = 5s;
 constexpr Duration kTimeToLive = 700ms;
 // How far a database's time may be ahead of the truth, with one wrong clock.
 constexpr Duration kTimeError = 200ms;
 // A run file leaves out the start that a key shares with the one before it.
 constexpr std::size_t kSharedKeyBytes = 4;
+
+constexpr std::string_view kFiles = "files/";
+
+DbId OwnerOf(const std::string& path) {
+  return DbId{std::stoull(path.substr(kFiles.size(), 16), nullptr, 16)};
+}
 
 Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
   NEAP_CO_LET(const redis::Reply reply, co_await call);
@@ -42,7 +48,7 @@ constexpr std::array<std::string_view, 6> kCollectors = {
 constexpr std::size_t kFillerBytes = 3200;
 
 Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::string& key,
-                                  std::optional<Instant> expiry) {
+                                  const std::string& field, std::optional<Instant> expiry) {
   switch (way) {
     case kDel:
       return client.Call({"DEL", key}, kPatience);
@@ -53,6 +59,12 @@ Task<Result<redis::Reply>> Delete(redis::Client& client, Way way, const std::str
         return client.Call({"PEXPIRE", key, std::to_string(kTimeToLive / 1ms)}, kPatience);
       return client.Call({"PEXPIREAT", key, std::to_string(expiry->time_since_epoch() / 1ms)},
                          kPatience);
+    case kFieldExpiry: {
+      const Duration time = expiry ? expiry->time_since_epoch() : kTimeToLive;
+      return client.Call({expiry ? "HPEXPIREAT" : "HPEXPIRE", key, std::to_string(time / 1ms),
+                          "FIELDS", "1", field},
+                         kPatience);
+    }
     case kDelRange:
       return client.Call({"DELRANGE", key, key + "~"}, kPatience);
     default:
@@ -67,6 +79,11 @@ std::string Markers::RandomWord() {
   std::string word(16, ' ');
   for (char& letter : word) letter = static_cast<char>('0' + runtime_.random().Below('z' - '0'));
   return word;
+}
+
+void Markers::NoteDeleted(DbId database, std::string value) {
+  deleted_.push_back(
+      {database, std::move(value), "a deleted value", cluster_.world().WallTime() + kTimeError});
 }
 
 Task<> Markers::Plant(Tenant tenant) {
@@ -87,7 +104,11 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
   redis::Client client(runtime_, cluster_.outside().network(), hosts[random.Below(hosts.size())]);
   NEAP_CO_TRY(co_await client.LogIn(tenant.name, tenant.password, kPatience));
   NEAP_CO_TRY(co_await Expect(client.Call({"SELECT", std::to_string(family)}, kPatience)));
-  if (random.Chance(0.4)) {
+  const bool key_stays = way == kOverwrite || (way == kFieldExpiry && random.Chance(0.5));
+  if (way == kFieldExpiry) {
+    const std::string other = key_stays ? "other" : value;
+    NEAP_CO_TRY(co_await Expect(client.Call({"HSET", key, value, value, other, other}, kPatience)));
+  } else if (random.Chance(0.4)) {
     const std::string_view script = kCollectors[random.Below(kCollectors.size())];
     const std::string filler(random.Chance(0.8) ? kFillerBytes : 1, '.');
     NEAP_CO_TRY(co_await Expect(client.Call({"EVAL", script, "1", key, value, filler}, kPatience)));
@@ -101,36 +122,46 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
       cluster_.hosts(), [&](const Node* host) { return !host->Search(value).empty(); });
   if (found) Rare<"torture: marker found before its deletion">();
   // A time to live may end late if it starts while clocks disagree. A stated time may not.
-  const Duration lives = way == kExpiry ? kTimeToLive : 0s;
+  const Duration lives = way == kExpiry || way == kFieldExpiry ? kTimeToLive : 0s;
   std::optional<Instant> expiry;
   if (cluster_.clock_has_stepped) expiry = cluster_.world().WallTime() + lives;
-  NEAP_CO_TRY(co_await Expect(Delete(client, way, key, expiry)));
-  if (way == kExpiry && !expiry && cluster_.clock_has_stepped) co_return {};
+  NEAP_CO_TRY(co_await Expect(Delete(client, way, key, value, expiry)));
+  if (lives > 0s && !expiry && cluster_.clock_has_stepped) co_return {};
 
   const Instant now = cluster_.world().WallTime();
   const Instant when = std::max(now, expiry.value_or(now + lives)) + kTimeError;
   deleted_.push_back({tenant.id, value, fmt::format("a value deleted by {}", kWays[way]), when});
-  if (way != kOverwrite) {
+  if (!key_stays) {
     deleted_.push_back({tenant.id, key.substr(kSharedKeyBytes),
                         fmt::format("a key deleted by {}", kWays[way]), when});
   }
   co_return {};
 }
 
+bool Markers::IsAnothersFile(const std::string& path, const Deleted& marker) const {
+  return path.starts_with(kFiles) && WholeOf(OwnerOf(path)) != marker.database;
+}
+
+bool Markers::IsRestoredFile(const std::string& path) const {
+  if (restored_.empty() || !path.starts_with(kFiles)) return false;
+  const auto record = cluster_.Record(OwnerOf(path));
+  return record ? restored_.contains(record->name) : cluster_.catalog_losses > 0;
+}
+
 Result<> Markers::CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
-                              std::string_view promise, const Disks& disks) {
+                              std::string_view promise, const Disks& disks) const {
   std::vector<std::string> paths;
   for (const sim::Disk* disk : host.disks()) {
     if (disks && !disks(host, *disk)) continue;
     std::ranges::move(disk->Search(marker.bytes), std::back_inserter(paths));
   }
   if (!from_copies_too) {
-    const std::string own =
-        fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
-    std::erase_if(paths, [&](const std::string& path) {
-      return path.starts_with("files/") && !path.starts_with(own);
-    });
+    std::erase_if(paths, [&](const std::string& path) { return IsAnothersFile(path, marker); });
   }
+  // While the catalog is lost, its own files have no record either.
+  std::erase_if(paths, [&](const std::string& path) {
+    return IsAnothersFile(path, marker) && IsRestoredFile(path);
+  });
   if (paths.empty()) return {};
   return Fail(ErrorKind::kDamaged,
               "{}: {} is still on disk\n{}, deleted by {:.3f} s, is in {} on {}", promise,
@@ -148,10 +179,9 @@ Result<> Markers::CheckFormerFolder(const Deleted& marker, const Node& host,
   if (purge::LeftBehindBy(record, host.name()) ||
       (latest && purge::LeftBehindBy(*latest, host.name())))
     return {};
-  const std::string own = fmt::format("files/{:016x}", static_cast<std::uint64_t>(marker.database));
   for (const auto& [path, bytes] :
        host.former_folders | std::views::transform(&sim::Disk::Image::files) | std::views::join) {
-    if (path.starts_with("files/") && !path.starts_with(own)) continue;
+    if (IsAnothersFile(path, marker)) continue;
     if (bytes.find(marker.bytes) == std::string::npos) continue;
     return Fail(ErrorKind::kDamaged,
                 "{}: a folder that nothing names has {}\n{} is in {}, once on {}", claim,
@@ -206,12 +236,23 @@ Result<> Markers::CheckEveryCopy(DbId database, const purge::Elsewhere& elsewher
   return {};
 }
 
+std::vector<std::string> Markers::DeletedBefore(DbId database, Instant time) const {
+  std::vector<std::string> found;
+  for (const auto* markers : {&gone_, &deleted_}) {
+    for (const Deleted& marker : *markers) {
+      if (marker.database == database && marker.when < time) found.push_back(marker.bytes);
+    }
+  }
+  return found;
+}
+
 Result<> Markers::CheckHostsClaims() {
   for (Node* host : cluster_.hosts()) {
     if (host->host == nullptr || !host->host->replicas().listed()) continue;
     std::map<DbId, Instant> claims;
     for (const auto& [id, replica] : host->host->replicas().all()) {
-      claims[id] = replica->store().PurgedThrough().value_or(Instant::max());
+      Instant& claim = claims.try_emplace(WholeOf(id), Instant::max()).first->second;
+      claim = std::min(claim, replica->store().PurgedThrough().value_or(Instant::max()));
     }
     for (Deleted& marker : deleted_) {
       if (claims.contains(marker.database) && claims[marker.database] <= marker.when) continue;
@@ -239,7 +280,9 @@ Result<> Markers::CheckGoneFrom(const Disks& disks, Instant from, Instant time,
 
 Result<> Markers::CheckGone(Instant time) {
   NEAP_TRY(CheckGoneFrom({}, {}, time));
-  purged_ += std::erase_if(deleted_, [&](const Deleted& marker) { return marker.when < time; });
+  const auto due = [&](const Deleted& marker) { return marker.when < time; };
+  std::ranges::copy_if(deleted_, std::back_inserter(gone_), due);
+  purged_ += std::erase_if(deleted_, due);
   return {};
 }
 

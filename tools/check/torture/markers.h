@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -20,8 +21,16 @@ class Markers {
   void Start(const Tenant& tenant) { planters_.Spawn(Plant(tenant)); }
   void Stop() { planters_.Cancel(); }
 
+  // For a caller that writes and deletes a marker by itself.
+  std::string RandomWord();
+  void NoteDeleted(DbId database, std::string value);
+  // After a split, what is deleted from the whole may lie in the files of any of its partitions.
+  void NotePartition(DbId partition, DbId whole) { wholes_[partition] = whole; }
+
   // A copy of a database may keep whatever is deleted from its source from now on.
   void OnCopyBegun() { first_copy_ = std::min(first_copy_, cluster_.world().WallTime()); }
+  // The database of that name may have what was deleted earlier, too.
+  void OnRestoreOfThePast(std::string name) { restored_.insert(std::move(name)); }
 
   // Fails, blaming `claim`, if the database has anything on disk that was deleted before `time`.
   // A host or a folder that the record names as removed is excused. So is a disk that went back, if
@@ -44,6 +53,8 @@ class Markers {
   using Disks = std::function<bool(const Node&, const sim::Disk&)>;
   [[nodiscard]] Result<> CheckGoneFrom(const Disks& disks, Instant from, Instant time,
                                        std::optional<DbId> database = {}) const;
+  // Those too that have left every disk.
+  [[nodiscard]] std::vector<std::string> DeletedBefore(DbId database, Instant time) const;
   [[nodiscard]] std::size_t purged() const { return purged_; }
 
  private:
@@ -57,18 +68,23 @@ class Markers {
 
   Task<> Plant(Tenant tenant);
   Task<Result<>> PlantOne(const Tenant& tenant);
-  std::string RandomWord();
   [[nodiscard]] Result<> CheckFormerFolder(const Deleted& marker, const Node& host,
                                            const catalog::Database& record,
                                            std::string_view claim) const;
-  static Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
-                              std::string_view promise, const Disks& disks = {});
+  [[nodiscard]] DbId WholeOf(DbId id) const { return wholes_.contains(id) ? wholes_.at(id) : id; }
+  [[nodiscard]] bool IsAnothersFile(const std::string& path, const Deleted& marker) const;
+  [[nodiscard]] bool IsRestoredFile(const std::string& path) const;
+  [[nodiscard]] Result<> CheckAbsent(const Deleted& marker, const Node& host, bool from_copies_too,
+                                     std::string_view promise, const Disks& disks = {}) const;
 
   Cluster& cluster_;
   io::Runtime& runtime_;
   std::vector<Deleted> deleted_;
+  std::vector<Deleted> gone_;  // From every disk.
   std::size_t purged_ = 0;
   Instant first_copy_ = Instant::max();
+  std::set<std::string> restored_;
+  std::map<DbId, DbId> wholes_;
   Scope planters_;
 };
 

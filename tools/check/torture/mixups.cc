@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "host/label.h"
+#include "host/custody/label.h"
 #include "torture/nemesis.h"
 
 namespace neap::torture {

@@ -41,7 +41,7 @@ Nemesis::Nemesis(Cluster& cluster)
                             &Nemesis::GarblePatches,  &Nemesis::Limp,
                             &Nemesis::FeignDeath,     &Nemesis::OverloadPool,
                             &Nemesis::LoseDisk,       &Nemesis::BarDials,
-                            &Nemesis::CutFromPool}) {
+                            &Nemesis::CutFromPool,    &Nemesis::StrikeZone}) {
     if (random_.Chance(cluster.setup().fault_share)) repertoire_.push_back(fault);
   }
   for (const Fault fault : {&Nemesis::LoseCatalog, &Nemesis::DestroyHost, &Nemesis::UseUpInodes}) {
@@ -175,6 +175,19 @@ void Nemesis::KillPrimaryAndAnother(Node& host) {
   Crash(Target(), random_.Chance(0.5));
 }
 
+// Every third host has the same fault at one moment. Half of the time, etcd's leader was there too.
+void Nemesis::StrikeZone(Node& host) {
+  constexpr std::size_t kZones = 3;
+  constexpr std::array kFaults = {&Nemesis::CutPower, &Nemesis::StopGracefully, &Nemesis::Pause,
+                                  &Nemesis::Isolate, &Nemesis::Limp};
+  const Fault fault = kFaults[random_.Below(kFaults.size())];
+  const std::vector<Node*> hosts = cluster_.hosts();
+  for (std::size_t i = random_.Below(kZones); i < hosts.size(); i += kZones) {
+    if (!hosts[i]->destroyed) std::invoke(fault, this, *hosts[i]);
+  }
+  if (random_.Chance(0.5)) StopConsensus(host);
+}
+
 void Nemesis::StopGracefully(Node& host) {
   cluster_.Terminate(host);
   Inflict(host.name() + " is told to stop", [this, &host] { cluster_.Start(host); });
@@ -223,7 +236,8 @@ void Nemesis::Limp(Node& host) {
     sim::Latency& sync = AnyDisk(host).conditions().sync_latency;
     sync.spike_chance = 1;
     sync.spike = 2 * drag;
-    Inflict(host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
+    Inflict(
+        host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
   } else if (part == 1) {
     sim::Network::Conditions& conditions = machine.network().conditions();
     if (persistent_ || random_.Chance(0.5)) {
@@ -233,11 +247,13 @@ void Nemesis::Limp(Node& host) {
     } else {
       conditions.narrow_bytes_per_s = 8 * kKiB / ToSeconds(drag);
     }
-    Inflict(host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
+    Inflict(
+        host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
   } else if (!persistent_ || alone_) {  // An inquest could not tell it from a pause.
     const auto cured = std::make_shared<bool>();
     Stutter(machine.runtime(), drag, cured);
-    Inflict(host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
+    Inflict(
+        host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
   }
 }
 

@@ -61,6 +61,7 @@ class Nemesis {
   void CutPower(Node& host);
   void CutAllPower(Node& host);
   void KillPrimaryAndAnother(Node& host);
+  void StrikeZone(Node& host);
   void StopGracefully(Node& host);
   void Pause(Node& host);
   void Limp(Node& host);

@@ -9,12 +9,16 @@
 #include "admin/erasing.h"
 #include "admin/placing.h"
 #include "admin/proof.h"
+#include "admin/rdb_export.h"
+#include "admin/rdb_import.h"
 #include "admin/recovery.h"
 #include "admin/replica_count.h"
 #include "admin/salvage.h"
 #include "admin/set_aside.h"
+#include "admin/usage.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
+#include "catalog/splits.h"
 
 namespace neap::torture {
 namespace {
@@ -55,7 +59,8 @@ Operator::Operator(Cluster& cluster, audit::Workload& workload, Markers& markers
        {&Operator::Move, &Operator::Drain, &Operator::Purge, &Operator::Show,
         &Operator::ChangeSettings, &Operator::PausePool, &Operator::Clone,
         &Operator::BackUpAndRestore, &Operator::PurgeAgainAndAgain, &Operator::PassTheRoleRound,
-        &Operator::AddFamily, &Operator::Salvage, &Operator::ChangeReplicas}) {
+        &Operator::AddFamily, &Operator::Salvage, &Operator::ChangeReplicas,
+        &Operator::ExportAndImport, &Operator::Bill}) {
     if (random_.Chance(cluster.setup().chore_share)) repertoire_.push_back(chore);
   }
 }
@@ -95,7 +100,8 @@ Task<Result<>> Operator::RebuildCatalog() {
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
   // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
-    if (kept_.contains(frozen.name)) co_return admin::NotYet("frozen: {}", frozen.why);
+    if (kept_.contains(std::string(catalog::WholeName(frozen.name))))
+      co_return admin::NotYet("frozen: {}", frozen.why);
   }
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
     if (losses != cluster_.catalog_losses) break;
@@ -121,20 +127,34 @@ Task<Result<>> Operator::RebuildCatalog() {
   co_return {};
 }
 
+namespace {
+
+Task<Result<>> DropAllSetAside(admin::Cluster& session, std::string name) {
+  const auto found = co_await admin::FindSetAside(session, name);
+  if (!found && found.error().kind == ErrorKind::kNotFound) co_return {};
+  NEAP_CO_TRY(found);
+  for (const admin::DatabaseView& view : *found) {
+    NEAP_CO_TRY(co_await admin::DropSetAside(session, view.record));
+    Rare<"torture: a database that was set aside was dropped">();
+  }
+  co_return {};
+}
+
+// One partition is refused while the others live, and the error says to drop those first.
+Task<Result<>> DropAsAdvised(admin::Cluster& session, std::string name) {
+  const Result<> dropped = co_await DropAllSetAside(session, name);
+  if (dropped || !dropped.error().message.starts_with("other partitions")) co_return dropped;
+  NEAP_CO_LET(const admin::Partitions live, co_await admin::FindLatestPartitions(session, name));
+  NEAP_CO_TRY(co_await admin::DropPartitions(session, live));
+  co_return co_await DropAllSetAside(session, name);
+}
+
+}  // namespace
+
 // What even an override leaves out of the catalog is there because another has its name.
 Task<Result<>> Operator::DropSetAside(std::string name) {
   co_return co_await desk_.Run("db drop --set-aside " + name,
-                               [&](Session& session) -> Task<Result<>> {
-                                 const auto found = co_await admin::FindSetAside(session, name);
-                                 if (!found && found.error().kind == ErrorKind::kNotFound)
-                                   co_return {};
-                                 NEAP_CO_TRY(found);
-                                 for (const admin::DatabaseView& view : *found) {
-                                   NEAP_CO_TRY(co_await admin::DropSetAside(session, view.record));
-                                   Rare<"torture: a database that was set aside was dropped">();
-                                 }
-                                 co_return {};
-                               });
+                               [&](Session& session) { return DropAsAdvised(session, name); });
 }
 
 Task<Result<>> Operator::Move(const Tenant& tenant) {
@@ -203,6 +223,21 @@ Task<Result<>> Operator::Show(const Tenant& tenant) {
                                          co_return co_await admin::Prove(session, view);
                                        }));
   Note(markers_.CheckFigure(view.record, view.PurgedThrough(), asked));
+  co_return {};
+}
+
+Task<Result<>> Operator::Bill(const Tenant& tenant) {
+  NEAP_CO_TRY(
+      co_await desk_.Run("top", [](Session& session) { return admin::WatchTop(session, 1s, 5); }));
+  NEAP_CO_LET(const admin::FleetUsage usage, co_await desk_.Run("usage", [](Session& session) {
+    return admin::SumUsage(session, 0, UINT64_MAX);
+  }));
+  for (const host::UsageRow& row : usage.rows) {
+    if (row.id != tenant.id) continue;
+    Rare<"torture: a tenant was billed">();
+    if (row.name != tenant.name)
+      Note(Fail(ErrorKind::kDamaged, "{} was billed for what {} used", row.name, tenant.name));
+  }
   co_return {};
 }
 
@@ -313,7 +348,7 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
   if (copies_ == kMostCopies) co_return {};
   const std::string name = fmt::format("copy{}", copies_++);
   markers_.OnCopyBegun();
-  io::Disk& folder = machine_.disk(folders_++);
+  io::Disk& folder = NewFolder();
   Uptime began;
   do {
     began = machine_.runtime().Now();
@@ -330,6 +365,37 @@ Task<Result<>> Operator::BackUpAndRestore(const Tenant& tenant) {
   co_return co_await Examine(tenant, std::move(restored.copy.record), began, ended);
 }
 
+Task<Result<>> Operator::ExportAndImport(const Tenant& tenant) {
+  if (copies_ == kMostCopies) co_return {};
+  admin::ImportRequest request{.name = fmt::format("copy{}", copies_++),
+                               .password = tenant.password,
+                               .sort = {.batch_bytes = 16 * kKiB}};
+  markers_.OnCopyBegun();
+  std::string file;
+  const auto append = [&file](std::string_view bytes) {
+    file += bytes;
+    return Result<>();
+  };
+  const Uptime began = machine_.runtime().Now();
+  const auto scratch = std::make_shared<transfer::MemoryScratch>();
+  NEAP_CO_TRY(co_await desk_.Insist("db export " + tenant.name, [&](Session& session) {
+    file.clear();
+    return admin::ExportRdb(session, tenant.name, {"a file", append}, *scratch);
+  }));
+  const Uptime ended = machine_.runtime().Now();
+  NEAP_CO_LET(const catalog::Database original, cluster_.Record(tenant.id));
+  request.families = original.settings.families;
+  const rdb::Source source = [bytes = Bytes(file), given = false]() mutable {
+    return Result<std::string_view>(std::exchange(given, true) ? "" : bytes.view());
+  };
+  NEAP_CO_LET(admin::Imported imported,
+              co_await desk_.Insist("db import " + request.name, [&](Session& session) {
+                return admin::ImportRdb(session, request, source, scratch);
+              }));
+  Rare<"torture: an export was imported">();
+  co_return co_await Examine(tenant, std::move(imported.copy.record), began, ended);
+}
+
 Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, Uptime from,
                                  Uptime to) {
   kept_.insert(copy.name);
@@ -344,7 +410,7 @@ Task<Result<>> Operator::Examine(const Tenant& source, catalog::Database copy, U
 }
 
 void Operator::BackUpSlowly() {
-  auto& folder = machine_.disk(folders_++);
+  auto& folder = NewFolder();
   folder.conditions().latency = folder.conditions().sync_latency = {0s, random_.Between(1s, 10s)};
   const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
   scope_.Spawn([](Operator& self, std::string name, io::Disk& to) -> Task<> {
@@ -375,7 +441,8 @@ Task<Result<>> Operator::TidyUp() {
         }));
   }
   for (const catalog::Database& record : cluster_.Records()) {
-    if (record.dropped || !(record.origin || doomed_.contains(record.name))) continue;
+    const bool doomed = doomed_.contains(std::string(catalog::WholeName(record.name)));
+    if (record.dropped || !((record.origin && !ParentOf(record)) || doomed)) continue;
     NEAP_CO_TRY(co_await desk_.Run("db drop " + record.name, [&](Session& session) {
       return admin::DropDatabase(session, record.id);
     }));

@@ -32,6 +32,12 @@ class Operator {
 
   // The first wrong thing that a command did or said.
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
+  // No rebuild may accept the loss of a database that is kept.
+  void Keep(const std::string& name, bool kept) {
+    kept ? void(kept_.insert(name)) : void(kept_.erase(name));
+    if (kept) doomed_.erase(name);  // That was an earlier, unfinished one of the same name.
+  }
+  [[nodiscard]] sim::Disk& NewFolder() { return machine_.disk(folders_++); }
 
  private:
   using Chore = Task<Result<>> (Operator::*)(const Tenant&);
@@ -45,6 +51,7 @@ class Operator {
   Task<Result<>> PurgeAgainAndAgain(const Tenant& tenant);
   Task<Result<>> PassTheRoleRound(const Tenant& tenant);
   Task<Result<>> Show(const Tenant& tenant);
+  Task<Result<>> Bill(const Tenant& tenant);
   Task<Result<>> ChangeSettings(const Tenant& tenant);
   Task<Result<>> ChangeReplicas(const Tenant& tenant);
   Task<Result<>> AddFamily(const Tenant& tenant);
@@ -52,6 +59,7 @@ class Operator {
   Task<Result<>> PausePool(const Tenant& tenant);
   Task<Result<>> Clone(const Tenant& tenant);
   Task<Result<>> BackUpAndRestore(const Tenant& tenant);
+  Task<Result<>> ExportAndImport(const Tenant& tenant);
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
   Task<Result<>> PutReplicasBack(const Tenant& tenant);

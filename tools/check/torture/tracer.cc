@@ -32,9 +32,9 @@ std::string Describe(const replication::Replica& replica) {
   constexpr std::array kStandings = {"unsound", "restarted", "current"};
   const replication::Store& store = replica.store();
   const replication::History& history = store.history();
-  const char* role = replica.primary() != nullptr  ? "primary"
-                     : replica.backup() != nullptr ? "backup"
-                                                   : "no role";
+  const char* role = replica.primary() != nullptr     ? "primary"
+                     : replica.following() != nullptr ? "follower"
+                                                      : "no role";
   return fmt::format(
       "{} in epoch {}, {}, log {}..{}..{} of epoch {}, {} files missing, purged through {:.3f}. {}",
       role, store.record().config.epoch, kStandings.at(static_cast<std::size_t>(store.standing())),

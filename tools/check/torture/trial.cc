@@ -8,15 +8,22 @@
 
 #include "audit/checker.h"
 #include "audit/workload.h"
+#include "torture/archives.h"
 #include "torture/bystanders.h"
+#include "torture/crowd.h"
+#include "torture/expiring_fields.h"
+#include "torture/heat.h"
 #include "torture/inquest.h"
 #include "torture/invariants.h"
 #include "torture/lifetimes.h"
 #include "torture/markers.h"
 #include "torture/nemesis.h"
+#include "torture/newcomer.h"
 #include "torture/operator.h"
+#include "torture/partitioned.h"
 #include "torture/rivals.h"
 #include "torture/siege.h"
+#include "torture/splits.h"
 #include "torture/tracer.h"
 #include "torture/upgrader.h"
 #include "torture/watchers.h"
@@ -70,6 +77,7 @@ class Trial {
     if (!lived) TraceReplicas(cluster_);
     // A wrong answer matters more than whatever else went wrong.
     NEAP_TRY(audit::Check(workload_.history()));
+    NEAP_TRY(audit::Check(splits_.history()));
     NEAP_TRY(std::move(lived));
     const auto count = [&](audit::Outcome outcome) { return Count(workload_.history(), outcome); };
     return Totals{world_.elapsed(),
@@ -88,11 +96,19 @@ class Trial {
     operator_.Start();
     rivals_.Start();
     lifetimes_.Start();
+    expiring_fields_.Start();
     bystanders_.Start();
+    newcomer_.Start();
+    heat_.Start();
+    crowd_.Start();
+    partitioned_.Start();
+    splits_.Start();
+    archives_.Start();
     PlantMarkers();
     for (const Tenant& tenant : cluster_.tenants()) watchers_.Start(tenant);
     while (world_.elapsed() < setup_.storm) {
       NEAP_TRY(Watch(world_.random().Between(0s, 2 * setup_.fault_gap)));
+      splits_.BeginOne();
       nemesis_.Strike();
     }
     NEAP_TRY(Watch(world_.random().Between(0s, 2s)));
@@ -102,13 +118,20 @@ class Trial {
   Result<> Recover() {
     spdlog::info("the faults have stopped");
     calm_ = true;
+    heat_.Stop();
+    crowd_.Stop();
     cluster_.SetTended(false);
     NEAP_TRY(Watch(1s));
     workload_.Stop();
     lifetimes_.Stop();
+    expiring_fields_.Stop();
     bystanders_.Stop();
+    newcomer_.Stop();
+    partitioned_.Stop();
+    splits_.Stop();
     operator_.Stop();
     rivals_.Stop();
+    archives_.Stop();
     // Only what takes an operator may wait for one. Three replicas can spare a host.
     const bool unaided =
         !cluster_.catalog_lost && std::ranges::none_of(cluster_.hosts(), &Node::NeedsOperator) &&
@@ -122,6 +145,10 @@ class Trial {
     NEAP_TRY(Await(AllSucceed(std::move(tasks))));
     NEAP_TRY(Eventually(kSettleWithin, [this] { return CheckSettled(cluster_); }));
     for (Node* host : cluster_.hosts()) host->unlabelled.clear();
+    NEAP_TRY(Await(splits_.CheckFinished()));
+    NEAP_TRY(Await(archives_.TidyUp()));
+    NEAP_TRY(Await(partitioned_.TidyUp()));
+    NEAP_TRY(Await(newcomer_.TidyUp()));
     return Await(bystanders_.TidyUp());
   }
 
@@ -162,6 +189,8 @@ class Trial {
       due = world_.WallTime() - interval - lateness;
       NEAP_TRY(markers_.CheckGone(due));
     }
+    NEAP_TRY(Await(splits_.Drop()));
+    NEAP_TRY(Await(archives_.Conclude()));
     // With many slices, some job's files are on their way in or out at every moment.
     NEAP_TRY(Await(operator_.SetPoolPaused(true)));
     NEAP_TRY(Eventually(interval - kCheckGap, [this] { return CheckFiles(cluster_); }));
@@ -261,7 +290,13 @@ class Trial {
       NEAP_TRY(upgrader_.Check());
       NEAP_TRY(watchers_.verdict());
       NEAP_TRY(lifetimes_.verdict());
+      NEAP_TRY(expiring_fields_.verdict());
       NEAP_TRY(bystanders_.verdict());
+      NEAP_TRY(newcomer_.verdict());
+      NEAP_TRY(crowd_.verdict());
+      NEAP_TRY(partitioned_.verdict());
+      NEAP_TRY(splits_.verdict());
+      NEAP_TRY(archives_.verdict());
       if (siege_) NEAP_TRY(siege_->Check());
       if (calm_ && nemesis_.victim() != nullptr) operator_.AcceptLossIfStuck(*nemesis_.victim());
     }
@@ -280,9 +315,16 @@ class Trial {
   audit::Workload workload_;
   Markers markers_;
   Lifetimes lifetimes_{cluster_};
+  ExpiringFields expiring_fields_{cluster_};
   Bystanders bystanders_{cluster_};
+  Heat heat_{cluster_};
+  Crowd crowd_{cluster_};
   Operator operator_;
+  Newcomer newcomer_{cluster_, operator_};
   Rivals rivals_{cluster_, markers_};
+  Partitioned partitioned_{cluster_, operator_, markers_};
+  Splits splits_{cluster_, operator_, markers_};
+  Archives archives_{cluster_, workload_, markers_, operator_};
   Upgrader upgrader_;
   Watchers watchers_{cluster_};
   Agreement agreement_;

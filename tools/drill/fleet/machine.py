@@ -3,24 +3,33 @@
     python3 -m tools.drill.fleet.machine start CONFIGS --data DIR --logs DIR [--role ROLE]
     python3 -m tools.drill.fleet.machine kill --logs DIR [--role ROLE] [--signal STOP]
     python3 -m tools.drill.fleet.machine usage --logs DIR [--seconds 10]
+    python3 -m tools.drill.fleet.machine count CONFIGS --logs DIR
 
 CONFIGS is the machine's folder from `neap init`.
 """
 
 import argparse
 import contextlib
+import ipaddress
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
+import tomllib
 from collections.abc import Mapping
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 
 from tools.bench.cluster import cpu_seconds
 from tools.local_cluster import is_running, wait_until
 
 ROLES = ["etcd", "host", "worker"]
+METRICS = {"neap_host_archive_requests_total": "archive_requests",
+           "neap_host_elections_total": "elections",
+           "grpc_server_msg_received_total": "requests",
+           "etcd_network_client_grpc_sent_bytes_total": "sent_bytes"}
 
 
 def start(configs: Path, data: Path, logs: Path, roles: list[str]) -> None:
@@ -69,6 +78,52 @@ def usage(pids: Mapping[str, int], seconds: float) -> dict[str, dict[str, float]
             for name, pid in running.items()}
 
 
+def is_loopback(machine: str) -> bool:
+    try:
+        return ipaddress.ip_address(machine.strip("[]")).is_loopback
+    except ValueError:
+        return machine == "localhost"
+
+
+def read_metrics(config: Path, tls: ssl.SSLContext) -> dict[str, float]:
+    settings = tomllib.loads(config.read_text())
+    address = settings.get("http") or settings["client"]
+    plain = "http" in settings and is_loopback(address.rpartition(":")[0])
+    sums: dict[str, float] = {}
+    with contextlib.closing(HTTPConnection(address, timeout=5) if plain
+                            else HTTPSConnection(address, timeout=5, context=tls)) as connection:
+        connection.request("GET", "/metrics")
+        for line in connection.getresponse().read().decode().splitlines():
+            if name := METRICS.get(line.partition(" ")[0].partition("{")[0]):
+                sums[name] = sums.get(name, 0) + float(line.split()[-1])
+    return sums
+
+
+def count_sockets(pid: int) -> int:
+    sockets = 0
+    for file in os.scandir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            sockets += os.readlink(file).startswith("socket:")
+    return sockets
+
+
+def count(configs: Path, pids: Mapping[str, int]) -> dict[str, dict[str, float]]:
+    """What each running node holds, and has done since it started."""
+    credentials = configs / "credentials"
+    tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    nodes: dict[str, dict[str, float]] = {}
+    for name, pid in pids.items():
+        if not is_running(pid):
+            continue
+        heap_kib = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
+        nodes[name] = {"pid": pid, "cpu_s": cpu_seconds(pid), "heap_mib": int(heap_kib) / 1024,
+                       "sockets": count_sockets(pid)}
+        with contextlib.suppress(OSError, HTTPException):  # It may still be starting.
+            nodes[name] |= read_metrics(configs / f"{name}.toml", tls)
+    return nodes
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -80,15 +135,19 @@ def main() -> None:
     killing.add_argument("--signal", choices=["KILL", "STOP", "CONT"], default="KILL")
     measuring = steps.add_parser("usage")
     measuring.add_argument("--seconds", type=float, default=10)
+    counting = steps.add_parser("count")
+    counting.add_argument("configs", type=Path)
     for step in (starting, killing):
         step.add_argument("--role", action="append", choices=ROLES)
-    for step in (starting, killing, measuring):
+    for step in (starting, killing, measuring, counting):
         step.add_argument("--logs", type=Path, required=True)
     given = parser.parse_args()
     if given.step == "start":
         start(given.configs, given.data, given.logs, given.role or ROLES)
     elif given.step == "kill":
         kill(given.logs, given.role or ROLES, signal.Signals["SIG" + given.signal])
+    elif given.step == "count":
+        print(json.dumps(count(given.configs, read_pids(given.logs))))
     else:
         print(json.dumps({"time": time.time(),
                           "nodes": usage(read_pids(given.logs), given.seconds)}))

@@ -33,6 +33,8 @@ class Machines:
     folder: str  # Each machine makes one of its own in here.
     build: str = "build"
     port: int = 7400
+    archive: str = ""  # A folder that all machines share, or s3://BUCKET/FOLDER. Or no archive.
+    archive_endpoint: str = ""  # Of that bucket. The first client's shell has the credentials.
 
     @property
     def zoned(self) -> list[tuple[str, str]]:
@@ -60,6 +62,12 @@ class Fleet:
     busy_tenants: int = 6000
     requests_per_s: int = 12000
     audited_tenants: int = 200
+    mixed_tenants: int = 60  # For each client. They have strings and collections.
+    mixed_per_s: int = 0  # With 0, each client finds the rate that it sustains, and sends 70%.
+    partitions: int = 16  # One tenant begins with a quarter of these, and is split twice.
+    partitioned_size: str = "4GiB"
+    partitioned_per_s: int = 5000
+    archive_every_s: int = 60
 
 
 @dataclass(frozen=True)
@@ -95,4 +103,8 @@ def read_plan(file: Path) -> Plan:
         raise BenchmarkError(f"{file}: it takes four zones to replace a machine of one")
     if plan.course.intervals < 2:
         raise BenchmarkError(f"{file}: it takes two intervals for every deleted value to be due")
+    if plan.fleet.partitions < 4:
+        raise BenchmarkError(f"{file}: it takes four partitions to split twice")
+    if plan.machines.archive.startswith("s3:") and not plan.machines.archive_endpoint:
+        raise BenchmarkError(f"{file}: a bucket needs an archive_endpoint")
     return plan

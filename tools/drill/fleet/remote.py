@@ -68,11 +68,16 @@ class Remote:
         with output.open("wb") as file:
             self.lasting[output] = machine, subprocess.Popen(self.wrap(machine, line), stdout=file)
 
+    def running(self, output: Path) -> bool:
+        return self.lasting[output][1].poll() is None
+
+    def signal(self, output: Path, name: str) -> None:
+        machine, _ = self.lasting[output]
+        self.run(machine, "sh", "-c", f'kill -{name} "$(cat "$0")"',
+                 self.path(machine, f"{output.name}.pid"))
+
     def end(self, output: Path) -> bool:
         """Whether it was still running, and ended well."""
-        machine, process = self.lasting.pop(output)
-        if process.poll() is not None:
-            return False
-        self.run(machine, "sh", "-c", 'kill "$(cat "$0")"',
-                 self.path(machine, f"{output.name}.pid"))
-        return process.wait() == 0
+        if running := self.running(output):
+            self.signal(output, "TERM")
+        return self.lasting.pop(output)[1].wait() == 0 and running

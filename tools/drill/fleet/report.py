@@ -14,6 +14,7 @@ from typing import Any
 
 from tools.drill.comparison import BINS, Measures, print_comparison, scenario_of
 from tools.drill.fleet.remote import Remote
+from tools.drill.fleet.stages import print_stages
 
 Record = dict[str, Any]
 
@@ -136,7 +137,11 @@ def verdicts(record: Record) -> list[tuple[bool, str]]:
     lateness = record["real"]["lateness"][:record["intervals"]]
     first, last = record["returned"]
     served_s = record["served"] - last
+    archive = record.get("archive")
     return [
+        *([(not (archive["behind"] or archive["late"] or archive["trouble"]),
+            f"the archive is behind for {archive['behind']} databases and late in erasing for "
+            f"{archive['late']}; those rewound from it read back right")] if archive else []),
         (record["traffic_right"], "every key and every answer of the live traffic was right"),
         (record["markers_before"] > 0 and record["markers_after"] == 0,
          f"marked values were on the disks {record['markers_before']} times before their deletion, "
@@ -150,6 +155,7 @@ def verdicts(record: Record) -> list[tuple[bool, str]]:
 
 def show(out: Path) -> bool:
     record = json.loads((out / "record.json").read_text())
+    print_stages(out, record["stages"])
     print_comparison(record["real"], record["simulated"], record["intervals"])
     pool = smallest_pool(out, record)
     print("smallest pool:", "none, as a rewrite was asked for late" if pool is None
@@ -161,6 +167,8 @@ def show(out: Path) -> bool:
                        ("during the other faults", record["faults"]),
                        ("with rewrites, after those", (record["faults"][1], record["ended"]))):
         print(f"write p99 {name}: {write_p99_ms(windows, *span):.1f} ms")
+    lost, served = record["zone_lost"]
+    print(f"every tenant had served {served - lost:.1f} s after the loss of a zone")
     print(*record["histories"], sep="\n")
     for kept, text in verdicts(record):
         print(f"{'kept' if kept else 'BROKEN':7}{text}")

@@ -210,6 +210,9 @@ Result<Json> Take(const Step<AnyDriver>& step, std::vector<Shard<AnyDriver>>& sh
               {"p50_ms", PercentileMs(all, 0.5)},
               {"p99_ms", PercentileMs(all, 0.99)},
               {"operations_per_s", tally.succeeded() / seconds},
+              {"within_a_second", all.CountWithin(1s)},
+              {"refusals", Describe(tally.refusals)},
+              {"quiet_refusals", tally.quiet_refusals},
               {"reads", Describe(tally.reads)},
               {"writes", Describe(tally.writes)},
               {"quiet_writes", Describe(tally.quiet_writes)},
@@ -254,9 +257,12 @@ int Main(int argc, char** argv) {
   app.add_option("--credentials", options.credentials, "A cluster's, for TLS beyond loopback");
   app.add_flag("--tls", options.tls, "Use TLS on loopback too")->needs("--credentials");
   app.add_flag("--sentinel", options.target.sentinel, "Connect to each tenant's primary");
+  app.add_flag("--cluster", options.target.cluster,
+               "Keep each connection to one slot, at its primary");
   app.add_option("--wait", options.target.wait, "Count a write once WAIT gives this many replicas");
   app.add_flag("--wait-synced", options.target.wait_synced, "Wait with WAITAOF")->needs("--wait");
-  app.add_flag("--mixes", options.mixes, "Take the steps that send every family of commands");
+  app.add_flag("--mixes", options.mixes, "Take the steps that send every family of commands")
+      ->excludes("--cluster");
   app.add_option("--first-tenant", shape.first_tenant);
   app.add_option("--tenants", shape.tenants)->check(CLI::PositiveNumber);
   app.add_option("--families", shape.families, "For each tenant")->check(CLI::PositiveNumber);
@@ -264,6 +270,7 @@ int Main(int argc, char** argv) {
   app.add_option("--value-bytes", shape.value_bytes)->check(CLI::Range(kLeastValueBytes, kGiB));
   app.add_option("--skew", shape.skew, "The n-th tenant's share goes as 1 / n^skew");
   app.add_option("--connections", shape.connections, "In all; at least one for each family");
+  app.add_flag("--interleave", shape.interleave, "A tenant's connections take its keys in turn");
   app.add_option("--seed", shape.seed);
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.callback([&] { cli::ExitIfFailed(Run(options)); });

@@ -1,7 +1,7 @@
-// retention MEMTABLES SEED: what series that live for 0.15 of an interval cost the pool and the
-// host, when that many memtables of them are alive. It runs in a simulated world, at an eighth of
-// the default sizes, which changes how long things take but not how many bytes are written for
-// each.
+// retention MEMTABLES SEED [LIFE]: what series that live for LIFE intervals (0.15) cost the pool
+// and the host, when that many memtables of them are alive. It runs in a simulated world, at an
+// eighth of the default sizes, which changes how long things take but not how many bytes are
+// written for each.
 #include <fmt/core.h>
 
 #include <string>
@@ -13,30 +13,29 @@ namespace {
 
 constexpr std::size_t kFlushBytes = 8 * kMiB;
 constexpr Duration kInterval = 6min;
-constexpr Duration kLife = kInterval * 15 / 100;
 constexpr std::size_t kSeries = 200;
 constexpr std::size_t kValueBytes = 1000;
 
-void Measure(std::size_t memtables, std::uint64_t seed) {
+void Measure(std::size_t memtables, std::uint64_t seed, Duration life) {
   Rig rig({.seed = seed, .memory = {.flush_bytes = kFlushBytes}});
   const Stored& db = rig.Create(
       {.interval = kInterval, .slice_bytes = 16 * kFlushBytes, .compression = Compression::kNone});
   const std::size_t live_bytes = memtables * kFlushBytes;
-  const Duration step = kLife * kSeries * kValueBytes / live_bytes;
+  const Duration step = life * kSeries * kValueBytes / live_bytes;
   const std::string value = Noise(rig.world.random(), kValueBytes);
   const auto key = [](std::size_t series, std::size_t tick) {
     return fmt::format("{:04}:{:09}", series, tick);
   };
 
   // The first two lifetimes only fill it.
-  const std::size_t first = 2 * kLife / step;
+  const std::size_t first = 2 * life / step;
   const std::size_t ticks = kInterval / step;
   double runs = 0;
   double stored = 0;
   for (std::size_t tick = 0; tick < first + ticks; ++tick) {
     const Instant began = rig.world.WallTime();
     NEAP_CHECK(rig.Write(db, [&](Transaction& transaction) {
-      const Expiry expiry = std::chrono::ceil<Expiry::duration>(began + kLife);
+      const Expiry expiry = std::chrono::ceil<Expiry::duration>(began + life);
       for (std::size_t series = 0; series < kSeries; ++series) {
         transaction.Put(0, key(series, tick), value, expiry);
       }
@@ -67,6 +66,8 @@ void Measure(std::size_t memtables, std::uint64_t seed) {
 }  // namespace neap::engine
 
 int main(int argc, char** argv) {
-  NEAP_CHECK(argc == 3);
-  neap::engine::Measure(std::stoul(argv[1]), std::stoul(argv[2]));
+  NEAP_CHECK(argc == 3 || argc == 4);
+  neap::engine::Measure(
+      std::stoul(argv[1]), std::stoul(argv[2]),
+      neap::Scale(neap::engine::kInterval, argc == 4 ? std::stod(argv[3]) : 0.15));
 }

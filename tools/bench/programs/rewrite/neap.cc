@@ -161,11 +161,11 @@ class Hosts {
     };
 
     const double start_s = Seconds();
-    table::Writer writer(workload_.compression);
+    table::Writer writer(workload_.compression, table::kBlockBytes, kNewestFormat);
     const table::FlushStyling styling(workload_.compression, kGiB, std::move(below));
     if (writes.size() >= styling.least_bytes().value_or(UINT64_MAX)) {
       const auto style = styling.Choose(styling.TakeSample(starts.size(), entry_at));
-      if (style) writer = table::Writer(*style);
+      if (style) writer = table::Writer(*style, table::kBlockBytes, kNewestFormat);
     }
     std::vector<Bytes> pieces;
     for (std::size_t at = 0; at < starts.size(); ++at) {

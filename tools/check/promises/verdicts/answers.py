@@ -16,7 +16,10 @@ def kinds_of(op: Event) -> str:
     tests = {
         "B3 W2": True,
         "B1 B2 W1": op.get("final"),
-        "C1": op.get("copy"),
+        "C1": op.get("copy") in ("clone", "restore"),
+        "C11": op.get("copy") == "archive",
+        "C12": op.get("copy") == "import",
+        "W44": op.get("dumped"),
         "W3": op["form"] in ("multi", "watched"),
         "W4": op.get("piped"),
         "W9": op["form"] == "watched",

@@ -27,7 +27,8 @@ def rewrites(hearing: Hearing) -> None:
 
 
 def phases(hearing: Hearing) -> None:
-    sources = {one["db"]: one["source"] for one in hearing.events["copying"]}
+    sources = {one["db"]: one["source"] for one in hearing.events["copying"]
+               if not one.get("imported")}  # An RDB file has no phases.
     first: dict[tuple[str, str], float] = {}
     for claim in (claim for claim in hearing.events["claim"] if claim.get("phases")):
         hearing.checked(
@@ -132,3 +133,17 @@ def schedule(hearing: Hearing) -> None:
                     "P2",
                     f"an idle database was rewritten only {returns[-1]:.1f} s after its return",
                 )
+
+
+def retries(hearing: Hearing) -> None:
+    """Waits of up to 2 s put about a fifth of the jobs in the fullest 0.2 s. A herd has all."""
+    for watch in hearing.events["retries"]:
+        times = watch["rewrites"]
+        crowd = max((sum(begin <= other < begin + 0.2 for other in times) for begin in times),
+                    default=0) / watch["jobs"]
+        hearing.checked("B11", f"refused jobs, at most {crowd:.0%} of them done in 0.2 s",
+                        len(times))
+        if len(times) < watch["jobs"]:
+            hearing.broken("B5", f"only {len(times)} of {watch['jobs']} refused jobs were done")
+        if crowd > 0.5:
+            hearing.broken("B11", f"{crowd:.0%} of the refused jobs were done within 0.2 s")

@@ -1,0 +1,19 @@
+# 14.1 to 14.5, and 11.104: ordinary use that was slow or stuck
+
+Of these cures only that of 14.4 was kept in [the merge](../merging-the-growth-work.md). The others gave way to 0.5's, and 14.5 is open again.
+
+The tests are `Costs` and `Consumers` in `host_test`. The simulation missed them all, since it judges answers and not their cost.
+
+| id | how it showed | the fix |
+| --- | --- | --- |
+| 14.1 | At its quota BullMQ ran no job, since the script that takes one also sets a lock | A command, script or block that takes from a list or a sorted set may store 8 KiB more, out of the allowance |
+| 14.2 | Seven `SETBIT`s on 10 MB were too much for a transaction | [Patches](../logged-edits.md), so only from format 4 |
+| 14.3 | `SPOP` slowed as it drained a set. Each look copied up to 8,192 deletes from the memtable, to find 17 members in a file | A look at members copies at most twice as many deletes as it wants members, and 32 more |
+| 14.4 | A hash that had shrunk stayed slow to list | Dead keys that scans pass are charged to their slice. It is rewritten once they have cost as much as that does |
+| 14.5 | An entry woke all 800 idle consumers of its group | From format 4 a vigil names its group. A put wakes the first of each, and the second stands by, as for lists |
+| 11.104 | A large union got `TRYAGAIN` every time | Set algebra on 200,000 members or more is refused after 3.5 s, with an error that says so. So is any transaction that would not fit the memory of an idle host. A union is gathered in the order of the index, and asks for its memory early |
+
+**A wrong first try at 14.1** excused the whole transaction, so a `SET` in the same pipeline as a pop was taken. An existing test caught that.
+To let all small growth draw on the allowance would have let producers use it up.
+
+**What is left of 11.104.** A union is still gathered in memory, and not streamed, so its size has a limit.

@@ -1,0 +1,9 @@
+# 25.35: an import from a server could not be run again
+
+**The cause.** Without `--follow`, any database of that name was refused, even the empty one that a killed run had left. It was also known by its snapshot's checksum, and no two of a server's snapshots are the same.
+
+**The fix.** An import from a server is known by the server's address, as one with `--follow` was. A repeat uploads a new snapshot. If the first run's had arrived after all, and its data differs, the repeat says that the name is taken: it never passes off an older moment as its own.
+
+**What remains.** With `--partitions` the repeat is still refused, since some partitions may have the first snapshot. Drop the database first. So too if the source will not say how many numbers it has, and has since used one that the database lacks.
+
+**The test.** `LiveImport.OneMomentThatWasCutOffBeforeItsUploadCanBeTakenAgain`.

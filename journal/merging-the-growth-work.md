@@ -1,0 +1,138 @@
+# Merging the growth work
+
+**The problem.** Partitions, the archive, imports, expiring hash fields and the faster paths were written for 0.4, and [refused by CI](refused-work.md). They survive as one commit, 15675624, which forked from 41716b6.
+Version 0.5 and the first fixes of 0.6 were then built without them. Reverting 39864d98 on 0.5 left 308 conflicts in `src/` alone, and the worst collisions had no conflict at all.
+
+## The decision
+
+**One merge. Where both sides fixed one thing, 0.5's mechanism wins. All that the growth work stores or sends becomes format 6.**
+
+| option | why not |
+| --- | --- |
+| Take its features one at a time | They share functions, and their own commits were not recovered. The same conflicts would be resolved several times |
+| Keep the growth work's cures where both had one | It had weakened some of their tests. Those of 0.5 were released, and had been built on |
+| Keep its additions in format 4 | Format 4 was released without them, so a node of 0.4 or 0.5 would refuse or misread them |
+| Trust git's clean merges, and the tests of both sides | In a trial, all 249 tests of `engine` passed while a put and a patch of one key left only the patch. No test crossed the two sides |
+
+It was merged with 0.5 first, and then with the fixes of 0.6. Afterwards every line that either side had added to `src/`, and that was gone, was read. None of 0.5's rules was lost. That reading is needed: in a trial, taking one side of a conflict had put a constant back from 100 ms to 150.
+
+## Formats
+
+| taken twice | 0.5 keeps | the growth work's |
+| --- | --- | --- |
+| message types 120 and 121, with no conflict | `GetToken`, `RelayedSwap` | the archive's moved to 150-159, and type 17 is gone |
+| the next field of `table::Plan`, `redis::Header` and `host::ReplicaReport` | its place | follow it |
+| `engine::Run::oldest_write`, and the hidden key `t` | its form, in format 5 | dropped |
+| 16 ids in the audit's list of promises | its ids | W43 to W48, S24 to S27, P18 to P20, C11 to C18, R6 and M7 |
+
+Each struct that grew has `kFieldsInV5`. `make style` runs `tools/check/layouts.py 1509e6ae`, which fails if a released layout changes. It compares text, so it can't see bytes that are packed by hand, or a missing gate.
+Every new command for tenants is refused until `upgrade --finish`, and spoils none beside it. That ends 17.2.
+
+The growth work's pages in this journal still say "0.4" for itself, "format 4" for what is now format 6, and sometimes "one replica". Their ids of promises are the old ones.
+
+## Where new paths bypassed 0.5's rules
+
+Each test was seen to fail with its fix taken out, unless the row says otherwise.
+
+| | the rule's bugs | the collision | tests |
+| --- | --- | --- | --- |
+| 1 | 14.2 | Dropping superseded writes dropped a patch's base. A patch now supersedes nothing | `Superseded.*`, `PatchTest.DroppingSuperseded...` |
+| 2 | 20.12, 21.61 | Accepting a loss overruled a child partition without noting it, so a rebuild could undo that | `MissedSplitTest.ARebuildDoesNotPutBack...`, `TheHostsThatMayStillServe...` |
+| 3 | 20.19, 22.111 | A restore or a clone of partitions chose its password once. A rewind now refuses if the password has changed, and an import inherits none | `PartitionCrossing.ARestoreTakes...`, `SoDoesAClone` |
+| 4 | 22.115, 21.53, 21.91 | A change of password reached only the first partition's primary | `PartitionCrossing.AnOldPasswordEndsInEach...` |
+| 5 | 22.22, 22.82 | Purges missed partitioned namesakes, and the archive's figure did not allow for the clock's leaps. The whole's figure is now the least of its partitions' proved ones, and so is its last proof | `Namesakes.EachPartitionNamesThem...`, `PartitionCrossing.TheWholesFigureIsUnknown...`, not tried without their fixes. The archive's leaps have none |
+| 6 | 11.100, 20.5 | Blocked clients saw a patch in place of its result, and were not woken by a cession or a short block | `Precedence.ABlockInAPushsPipeline...`, `NorDoesASearch...`, `ExpiredPush.OneThatWasLoggedAsAPatch...`, not tried without their fixes |
+| 7 | 21.21, 21.25 | A patch, or a hash with expiring fields, lost whose its expiry was | `FamilyTtlOwner.AHashWith...`. `SoDoesOneThatIsLoggedAsAPatch` passes without its fix too |
+| 8 | 20.15, 21.24, 23.1 | Fences and kept results went by the tenant's id, not the partition's. The rule for [late writes](late-writes.md) did not see the keys in a short block, and watched for a client's end once, though it has a write at each partition | `PartitionCrossing.APopIsAnswered...`, `AClosedClientsWrite...`, `DepartedClients.NorDoesOneInABlock...`, not tried without their fixes |
+| 9 | 14.1, 23.73 | Workers' commands were not recognised in a short block, and one block's pop excused the next one's growth | `LongOutage.SoIsOneWhoseBlock...`, `WorkersAtTheQuota.OneBlocksPop...` |
+| 10 | 22.21, 22.41 | The quota weighed a patch and not its result, and weighed traces by whole shared files | `WorkersAtTheQuota.AddNothing...ByAPatch`, `PartitionCrossing.TracesInFiles...` |
+| 11 | 20.8 | `INFO keyspace` could not count partitions. The new step `:count-families` does | `PartitionCrossing.InfoCounts...`, not tried without its fix |
+| 12 | 20.1, 21.40, 21.52 | A backup of partitions lacked the guard against destroying the last one | `PartitionCrossing.WhatACutOff...`, `ARestoreInPlace...`. Two more were not tried without their fixes |
+| 13 | 22.112, 23.150, 20.13, 22.110 | `verify` and `salvage` for partitions replaced the bodies that had these checks | `PartitionCrossing.ASalvageWaits...`. `ADropDuringAVerify...` was not tried without its fix |
+| 14 | 20.28, 20.52 | New commands lacked the check for a lost catalog. `archive set` and `show` now refuse while the settings may be lost | `test_lost_catalog.py`, `test_command_line.py` |
+| 15 | 0.6's replicas | `db set --replicas` must reach every partition | `PartitionCrossing.EachPartitionGetsTheNumberOfReplicas` |
+
+## What was dropped
+
+| of the growth work | why | what it costs |
+| --- | --- | --- |
+| [Rounds](rounds.md), whose code is in [rounds.patch](rounds.patch) | A round ran with no caller. So nobody looked for a closed client, workers did not wait out an outage, and one client's pop excused another's growth. They had also caused 16.175 | They had taken `SET` from 68,000 to 101,000 a second with 4 tenants, and gained nothing clear with 64. [Forwarded reads](forwarding.md) lose their sharing too |
+| Its cure of 14.5 | It was part of its own lines of blocked clients, and 0.5's won | 14.5 stays open |
+| Its room for small neighbours on a full disk | 0.5 has a ceiling | |
+| Its watch for a standstill, and its doubt of drift | 0.5 [needs no detection](bugs/20.15-clocks-that-stood-still.md) | |
+| Its replay, which put awaited databases first | 0.5's replay stands | That priority |
+
+## Tests that changed
+
+| test | change | why |
+| --- | --- | --- |
+| The growth work's `RoundsTest` | It is `Together`, in `tests/host/together_test.cc` | Only the assertion that four connections share one log entry went |
+| Its cases in `clocks_test`, `only_clock_test`, `old_expiries_test`, `clock_test`, `one_way_test`, `slow_workers_test` and `strained_test`, and all of `one_machines_clock_test` | Dropped for 0.5's files | They tested the cures that lost, and some had been weakened |
+| Cases that both sides had under one name, in `controller_test` and `pending_batch_test` | Kept once | |
+| Those that pinned format 3 or 4: small blocks, patches, expiring fields, transfer and the run fuzzer | They pin 5 or 6. A folder that is too new has format 7 | |
+| 0.5's `CountingFamilies.*` | They ignore `,expires=0,avg_ttl=0`, and count at formats 6 and 5 | `INFO` has gained those |
+| `Pacing.ItTakesNoMoreThanAHundredthOfTheInterval` | The interval and both of its times are halved | With the pace by feedback the purge takes 8.6 s with no deadline at all, so the bound of 12 s tested nothing, and "still there at 6 s" failed |
+| `Consumers.AnEntryWakesOnlyTheFirstFewOfEachGroup` | An expected failure | 14.5, above |
+| The fixture `FilledByOneTenant` | It is `BesideAFlood`, and its expected failure of 13.6 is an ordinary test | It passes under 0.5's rule |
+| `Accounts.ATransactionThatCouldNeverFit...`, `RightAnswers.SoIsOneThatCouldNeverFitInMemory` | They expect 0.5's error | |
+| `ArchivedSecret.OrIfOnlySomeCopiesAre` (17.101) | The rebuild goes on but stays unfinished, where it was refused whole. It waits 10 s before it asks | 0.5 counts a host with a damaged `directory` as silent |
+| `MissedSplitTest`'s `MoveToSafety` | It moves to two hosts | No database serves on one replica |
+| `PartitionsTest`, `SplittingTest` | They read the whole's proved `purged_through` | It is now proved or unknown |
+| `test_a_union_of_any_size_is_answered_or_refused_for_good` | It also accepts "ERR too many members for one command" | That is the growth work's refusal, and is final too. It came only under load |
+| `test_lost_catalog.py` | It writes a key file | So that `archive restore` gets as far as the catalog |
+| The benchmarks `full-host` and `ingest` | They start two hosts, and have not been run so | Their stored figures are of one replica, and `ingest` counts only the first host's CPU and files |
+| `ArchivedLog.WithASegmentMissingOrDamagedNamesItAndCreatesNothing` | Stricter | It had left out a missing last segment (25.15) |
+| `ArchivedSplit.IsNeverRestoredInPart` | It expects a refusal, turns the archive off, and then makes the same check | Its last restore had relied on 25.15 |
+| `Rdb.NamesWhatItCannotTake` | A file of version 99 is refused for an unknown type, not for its version | 25.38 |
+
+**No second reader has seen these changes.**
+
+## Its own bugs
+
+| state | bugs |
+| --- | --- |
+| fixed; `bugs/` has their pages | 25.10 to 25.17, 25.19 to 25.25, 25.38 to 25.40 |
+| fixed in part | 25.18 (the rest is 26.130), 25.26, 25.35, 25.41, 25.42 |
+| open | 17.60, 17.120, 25.32 to 25.34, 25.36, 25.37, 25.43, and the costs of large fleets and overloads |
+
+The README's [known issues](../README.md#known-issues) have a row for each that is left. None of those rows has an expected failure yet.
+
+## What has been run
+
+| tree | result |
+| --- | --- |
+| merged with 0.5 alone (601f3c82) | Every C++ test program passed, and 150 seeds. The end-to-end tests ran to about 60%. They failed on the audit's unresolved conflicts, on format 5 in `test_migration.py`, in `test_install.py` since the program lay outside `build/`, and in two tests that have since changed. None of those was run again |
+| with the fixes of 0.6 (d3140005) | The tests of `engine`, `replication`, `redis` and `control` passed, with 1,223 of 1,224 of `host` and 1,136 of 1,141 of `admin`. No other part finished. No seeds, end-to-end tests or clang-tidy were run. The last merge of the fixes, 97b66b56, has not been compiled |
+| the archive's fixes, on d3140005 | `archive_test`, `objects_test`, `test_archive.py`, `test_usage.py` and 54 seeds passed. Their merge with 97b66b56 has not been built |
+| the audit's code | flake8, mypy and `test_audit_*.py` pass. One short trial ran to its end on d3140005: seed 2650, with `--drills 0 --aimed 0 --storm 10 --only split`, on a machine that was short of CPU. 35 promises held, 12 held in part, and 3 were broken |
+
+These failures are open:
+
+| what fails | what is known |
+| --- | --- |
+| `PartitionCrossing.TracesInFiles...` | It takes 23 writes against a bound of 22. The cause was not found, and the bound stays |
+| `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup` | It is an expected failure that no longer fails. So 14.5 may be fixed |
+| `ScheduleTest.InEverySlice`, `ATemplatesTenant...` | They ran past a limit of 400 s at a load of 120, and were not run again |
+| `PartitionCrossing.AClosedClientsPops...`, which was removed | Its second pop was logged before the client closed, so it showed nothing. Why that pop did not wait for the clocks, as the first partition's did, is unknown. So nothing tests a closed client with writes at two partitions at once |
+| the audit's P17: `last_proved` fell | After a drop or a rewind, `purges` has a row for each dropped partition, all under the tenant's name and each with its own figure. The audit takes them for one database. Either those rows should be joined, or it should tell them apart |
+| the audit's W18 and W28, once | In the cluster on one machine, `SCAN`, `KEYS`, `DBSIZE` and `INFO` disagreed just after the load had stopped. **It is untraced, and may be a wrong answer.** The guess is that a key expired between them: a planted hash lives for up to 8 s if a power loss refused its lasting field |
+
+## The manual
+
+The growth work had rewritten it to be shorter, and 0.5 had added a sentence for each fix. Its structure was kept, and each of those sentences was carried over.
+Its page of known issues went into the README's. Its changelog for 0.4 lost to the released one, and its new entries are under 0.6.
+
+## What is left
+
+- **Build it, run every test, and mend the failures above.** The merge, the archive's fixes and those of imports were made side by side, and have never been built together.
+- **Try the tests of rows 5, 6 and 8 without their fixes,** and write one for the archive's leaps. Have a second reader see the changed tests.
+- **The open bugs above.** 17.60 and 25.26 are wrong answers.
+- Whether a restore or a clone keeps a database's own number of replicas has not been looked at. A rewind and a site's restore do.
+- The growth work cures 14.4 and 13.7, but `tests/known_issues/test_slowness.py` and the README still have them as open. Run those two tests, and then make them ordinary.
+- A blocked try's time is left out of the latency figures and the slow log, since it may stay at its primary.
+- **Format 6 has no stored samples,** and `test_upgrade.py` has yet to run with this merge.
+- **Formats 3 and 4 are still live.** The plan is to keep only 5 and 6, and to open the rest by `upgrade --offline`.
+- **Nothing has been timed since the merge.** The manual's figures are of the growth work, with rounds. `mixed`, `wide` and `cold` should be within a tenth of 15675624, or this journal should name the fix that costs more.
+- **3,000 fresh seeds, and a full audit,** with a tenant that splits and the archive on.
+- The archive's replay joins a transaction's parts in one go on the loop, since 0.5's `Joiner` does not rest.
+- `.ci/run` should clear the tests' folders between its stages. A full disk is the likeliest cause of the growth work's last refusal.

@@ -1,0 +1,185 @@
+#include "admin/usage.h"
+
+#include <fmt/ranges.h>
+
+#include <numeric>
+
+#include "admin/survey.h"
+#include "admin/upgrade.h"
+#include "catalog/partitions.h"
+#include "host/reports/traffic.h"
+
+namespace neap::admin {
+namespace {
+
+using host::SheetId;
+
+// A sheet comes from the host's disk.
+constexpr Duration kSheetCall = 10s;
+constexpr std::size_t kSheetsAtOnce = 32;
+// A tenant that is spread over many hosts may be the busiest of none.
+constexpr std::uint32_t kSpareTenants = 100;
+
+// A busy host may have watched for longer than it was asked to.
+tenancy::Traffic Scaled(tenancy::Traffic traffic, double factor) {
+  for (std::uint64_t* const count : {&traffic.requests, &traffic.received_bytes,
+                                     &traffic.sent_bytes, &traffic.refusals, &traffic.work_ns})
+    *count = std::llround(static_cast<double>(*count) * factor);
+  return traffic;
+}
+
+// Of one sheet, the latest first.
+using Copies = std::multimap<SheetId, NodeName, std::greater<>>;
+
+// `silent` has the hosts that have already kept it waiting, which it tries last.
+Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
+                                     std::set<NodeName>& silent) {
+  const SheetId latest = copies.begin()->first;
+  std::vector<NodeName> hosts;
+  for (const auto& [id, host] : copies)
+    hosts.insert(silent.contains(host) ? hosts.end() : hosts.begin(), host);
+  std::string reason;
+  // One that listed an earlier version may have been sent the latest since.
+  for (const NodeName& host : hosts) {
+    Result<host::Sheet> sheet = co_await cluster.Call(host, host::ReadSheet{latest}, kSheetCall);
+    if (sheet && sheet->id >= latest) co_return sheet;
+    if (!sheet) reason = sheet.error().message;
+    if (!sheet && sheet.error().kind == ErrorKind::kUnknown) silent.insert(host);
+  }
+  co_return NotYet("some of the usage of the day from {} can't be read: {}",
+                   FormatTime(Instant{} + std::chrono::days(latest.day)), reason);
+}
+
+// Gives each copy that a rewind has made, finished or not, the row of the database that it began
+// from. A host that only forwards knows no more than the copy's id, so sheets go by that.
+void JoinRewinds(const std::vector<catalog::Database>& records,
+                 std::map<DbId, host::UsageRow>& sums) {
+  std::map<DbId, const catalog::Database*> by_id;
+  for (const catalog::Database& record : records) by_id[record.id] = &record;
+  std::map<DbId, const catalog::Database*> originals;
+  for (const catalog::Database& record : records) {
+    if (catalog::PartitionNumber(record) > 0) continue;
+    const auto& [replaces, replaced_by] =
+        std::tie(record.archiving.replaces, record.archiving.replaced_by);
+    if (replaced_by) originals[*replaced_by] = &record;
+    if (replaces && by_id.contains(*replaces)) originals[record.id] = by_id[*replaces];
+  }
+  for (auto [copy, first] : originals) {
+    while (originals.contains(first->id)) first = originals.at(first->id);
+    if (const auto row = sums.extract(copy))
+      sums.try_emplace(first->id, first->id, first->name)
+          .first->second.usage.Add(row.mapped().usage);
+  }
+}
+
+}  // namespace
+
+Task<Result<>> MeetHosts(Cluster& cluster) {
+  const Survey survey = co_await SurveyNodes(cluster);
+  io::Runtime& runtime = cluster.runtime();
+  for (const auto& host : survey.hosts) {
+    if (host.report)
+      runtime.set_format(std::max(runtime.format(), std::min(host.report->format, kNewestFormat)));
+  }
+  co_return CheckAnyAnswer(survey);
+}
+
+Task<Result<Top>> WatchTop(Cluster& cluster, Duration time, std::uint32_t most_databases) {
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV6, "neap top"));
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  auto reports = co_await cluster.CallAll(
+      hosts, host::WatchTraffic{time, most_databases + kSpareTenants}, time + kQuickCall);
+  Top top{time};
+  std::map<std::string, host::NamedTraffic> by_name;
+  std::string reason = "the cluster has none";
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (!reports[i]) {
+      top.missing_hosts.push_back(hosts[i]);
+      reason = reports[i].error().message;
+      continue;
+    }
+    const auto& [elapsed, all, busiest] = *reports[i];
+    const double factor = ToSeconds(time) / ToSeconds(std::max(elapsed, time));
+    top.hosts.push_back({hosts[i], all.connections, Scaled(all.traffic, factor)});
+    for (const host::NamedTraffic& tenant : busiest) {
+      const std::string name(host::TenantName(tenant.name));
+      host::NamedTraffic& sum = by_name.try_emplace(name, name).first->second;
+      sum.connections += tenant.connections;
+      sum.traffic.Add(Scaled(tenant.traffic, factor));
+    }
+  }
+  if (top.hosts.empty()) co_return NotYet("no host answers: {}", reason);
+  for (auto& [name, sum] : by_name) top.databases.push_back(std::move(sum));
+  host::KeepBusiest(top.databases, most_databases);
+  host::KeepBusiest(top.hosts, SIZE_MAX);
+  co_return top;
+}
+
+std::optional<Duration> Percentile(const Histogram& times, double share) {
+  double left = share * static_cast<double>(std::reduce(times.counts.begin(), times.counts.end()));
+  if (left == 0) return std::nullopt;
+  Duration lower{};
+  for (std::size_t i = 0; i < Histogram::kBounds.size(); lower = Histogram::kBounds.at(i++)) {
+    const auto count = static_cast<double>(times.counts.at(i));
+    if (left <= count) return lower + Scale(Histogram::kBounds.at(i) - lower, left / count);
+    left -= count;
+  }
+  return lower;
+}
+
+Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record) {
+  if (catalog::PartitionNumber(record) > 0) {
+    NEAP_CO_LET(record, co_await cluster.catalog().Get(catalog::WholeId(record)));
+  }
+  while (!record.predecessors.empty()) {
+    Result<catalog::Database> earlier = co_await cluster.catalog().Get(record.predecessors.front());
+    if (!earlier && earlier.error().kind != ErrorKind::kNotFound)
+      co_return Failure(earlier.error());
+    if (!earlier || earlier->archiving.replaced_by != record.id) break;
+    record = *std::move(earlier);
+  }
+  co_return record.id;
+}
+
+Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end) {
+  NEAP_CO_TRY(RequireFormat(cluster, Format::kV6, "neap usage"));
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  const auto listings = co_await cluster.CallAll(hosts, host::ListSheets{true}, kSheetCall);
+  FleetUsage usage;
+  std::map<SheetId, Copies> sheets;
+  for (std::size_t i = 0; i < hosts.size(); ++i) {
+    if (!listings[i]) usage.missing_hosts.push_back(hosts[i]);
+    for (const SheetId id : listings[i].value_or(std::vector<SheetId>())) {
+      if (id.day >= first && id.day < end) sheets[id.Unversioned()].emplace(id, hosts[i]);
+    }
+  }
+  if (usage.missing_hosts.size() >= std::min(host::kSheetCopies, hosts.size())) {
+    co_return NotYet("some usage may be known only to hosts that do not answer: {}",
+                     fmt::join(usage.missing_hosts, ", "));
+  }
+
+  std::map<DbId, host::UsageRow> sums;
+  std::set<NodeName> silent;
+  auto next = sheets.begin();
+  NEAP_CO_TRY(co_await ForEach(sheets.size(), kSheetsAtOnce, [&](std::size_t) -> Task<Result<>> {
+    NEAP_CO_LET(const host::Sheet sheet, co_await ReadLatest(cluster, (next++)->second, silent));
+    for (Decoder decoder(sheet.rows); !decoder.rest().empty();) {
+      const auto row = decoder.Take<host::UsageRow>();
+      if (decoder.failed())
+        co_return Fail(ErrorKind::kTooNew, "some usage was recorded by a later version of Neap");
+      sums.try_emplace(row.id, row.id, row.name).first->second.usage.Add(row.usage);
+    }
+    co_return {};
+  }));
+  usage.rewinds_joined = cluster.directory_complete();
+  if (usage.rewinds_joined) {
+    NEAP_CO_LET(const auto records,
+                co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
+    JoinRewinds(records, sums);
+  }
+  for (auto& [id, row] : sums) usage.rows.push_back(std::move(row));
+  std::ranges::sort(usage.rows, {}, [](const auto& row) { return std::tie(row.name, row.id); });
+  co_return usage;
+}
+
+}  // namespace neap::admin

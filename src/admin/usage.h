@@ -1,0 +1,38 @@
+// admin/usage.h: what tenants are doing now, and what they have used, summed over the hosts.
+#pragma once
+
+#include "admin/cluster.h"
+#include "host/reports/usage_api.h"
+
+namespace neap::admin {
+
+// For a command that may have no catalog. It learns the hosts and their format from themselves.
+Task<Result<>> MeetHosts(Cluster& cluster);
+
+struct Top {
+  Duration time{};  // That the counts are for.
+  // The busiest first.
+  std::vector<host::NamedTraffic> databases;
+  std::vector<host::NamedTraffic> hosts;
+  std::vector<NodeName> missing_hosts;
+};
+
+Task<Result<Top>> WatchTop(Cluster& cluster, Duration time, std::uint32_t most_databases);
+
+// Absent if nothing was timed. Within its bucket it is an estimate.
+[[nodiscard]] std::optional<Duration> Percentile(const Histogram& times, double share);
+
+struct FleetUsage {
+  std::vector<host::UsageRow> rows;  // By name. Dropped databases have theirs too.
+  std::vector<NodeName> missing_hosts;
+  bool rewinds_joined = true;  // Without the catalog, each rewind begins another row.
+};
+
+// The id that stands for a database all its life: the one that it had before any rewind.
+Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record);
+
+// Of the days from `first` up to `end`, which is excluded. It fails rather than leave out more than
+// the last moments of a host that does not answer.
+Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end);
+
+}  // namespace neap::admin

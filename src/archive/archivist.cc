@@ -1,0 +1,295 @@
+#include "archive/archivist.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "catalog/partition_records.h"
+#include "catalog/partitions.h"
+#include "catalog/replacing.h"
+#include "replication/timing.h"
+
+namespace neap::archive {
+namespace {
+
+constexpr Duration kShortestTick = 250ms;
+constexpr Duration kLongestTick = 1s;
+constexpr int kTicksPerSnapshot = 20;
+// A change waits for its turn, and then for its upload. Past that and this, it is behind.
+constexpr Duration kSlack = 10s;
+constexpr std::size_t kSweepsAtOnce = 16;
+constexpr Duration kCatchUpPause = 10ms;
+constexpr Duration kHoldPause = 500us;
+// A follower can't tell what has been shipped, but its primary ships what is flushed at once.
+constexpr Duration kFollowersKeep = 1min;
+constexpr Duration kRewindPause = 3s;
+
+}  // namespace
+
+Archivist::Archivist(replication::Replicas& replicas, Hooks hooks)
+    : replicas_(replicas),
+      context_(replicas.context()),
+      hooks_(std::move(hooks)),
+      shared_{hooks_.image_of, hooks_.tell_time} {}
+
+void Archivist::Start(rpc::Handlers& handlers) {
+  handlers.On<DescribeArchived>(
+      [this](rpc::Channel&, DescribeArchived) -> Task<Result<std::vector<Holding>>> {
+        std::vector<Holding> holdings;
+        holdings.reserve(writers_.size());
+        for (const auto& [id, writer] : writers_) holdings.push_back(writer.Report());
+        co_return holdings;
+      });
+  const auto answer = [this](rpc::Channel&, auto request) { return Answer(std::move(request)); };
+  handlers.On<SweepArchive>(answer);
+  handlers.On<FindStrays>(answer);
+  handlers.On<TryArchive>(answer);
+  handlers.On<CatchUp>(answer);
+  handlers.On<CompareMark>(answer);
+  handlers.On<HoldWrites>(answer);
+  handlers.On<ReleaseWrites>(answer);
+  scope_.Spawn(Run());
+  scope_.Spawn(EndAbandonedStops());
+}
+
+Lag Archivist::lag() const {
+  Lag lag{
+      .trouble = trouble_, .uploaded_bytes = shared_.uplink.uploaded_bytes, .requests = requests_};
+  if (!settings_) return lag;
+  for (const auto& [id, writer] : writers_) {
+    Holding holding = writer.Report();
+    const Duration age = holding.behind.value_or(0s);
+    lag.oldest_change = std::max(lag.oldest_change, age);
+    lag.behind += age > (2 * settings_->every) + kSlack ? 1 : 0;
+    lag.late += writer.late() ? 1 : 0;
+    if (lag.trouble.empty()) lag.trouble = std::move(holding.trouble);
+  }
+  if (janitor_) janitor_->AddTo(lag);
+  return lag;
+}
+
+Result<Vault> Archivist::Open(const catalog::Archive& archive) {
+  for (const auto& [place, store] : stores_) {
+    if (place == archive.store) return Vault(context_.runtime, store, archive, &requests_);
+  }
+  if (!hooks_.open_store) return Fail(ErrorKind::kInvalid, "it has no way to an object store");
+  NEAP_LET(const auto store, hooks_.open_store(archive.store));
+  stores_.emplace_back(archive.store, store);
+  return Vault(context_.runtime, store, archive, &requests_);
+}
+
+Result<Vault> Archivist::OpenVault() {
+  if (!settings_) return Fail(ErrorKind::kNotFound, "the cluster has no archive");
+  return Open(*settings_);
+}
+
+Task<> Archivist::Run() {
+  for (Duration tick = kLongestTick;; co_await io::Sleep(context_.runtime, tick)) {
+    if (settings_ != context_.directory.settings().archive) {
+      settings_ = context_.directory.settings().archive;
+      janitor_.reset();
+    }
+    if (settings_ || !stores_.empty()) ReviewReplicas();
+    if (!settings_) {
+      writers_.clear();
+      continue;
+    }
+    tick = std::clamp(settings_->every / kTicksPerSnapshot, kShortestTick, kLongestTick);
+    const Result<Vault> vault = Open(*settings_);
+    trouble_ = vault ? "" : vault.error().message;
+    vault ? Review(*vault) : writers_.clear();
+  }
+}
+
+void Archivist::Review(const Vault& vault) {
+  const catalog::Archive& archive = vault.settings();
+  for (const auto& [id, writer] : writers_) {
+    if (!WhyLeftOut(archive, writer.record()).empty())
+      scope_.Spawn(NoteEnd(vault, writer.record()));
+  }
+  std::erase_if(writers_, [&](const auto& entry) { return !entry.second.Fits(archive); });
+  for (const auto& [id, replica] : replicas_.all()) {
+    const replication::Primary* const primary = replica->primary();
+    if (primary != nullptr && primary->serving() && WhyLeftOut(archive, replica->record()).empty())
+      writers_.try_emplace(id, shared_, replica, archive);
+  }
+  for (auto& [id, writer] : writers_) writer.Review(vault);
+  if (context_.directory.controller() != context_.self) return janitor_.reset();
+  if (!janitor_) janitor_.emplace(context_, hooks_.tell_time);
+  janitor_->Review(vault);
+}
+
+void Archivist::ReviewReplicas() {
+  const Uptime now = context_.runtime.Now();
+  const bool looks = rewinding_.empty() && now >= next_look_at_rewinds_;
+  if (looks) next_look_at_rewinds_ = now + kRewindPause;
+  // Followers give way first, and then the primaries that keep most.
+  std::multimap<std::size_t, replication::RecentLog*, std::greater<>> keeping;
+  std::size_t kept_bytes = 0;
+  for (const auto& [id, replica] : replicas_.all()) {
+    const catalog::Database& record = replica->record();
+    if (const std::optional<DbId> original = record.archiving.replaces;
+        looks && original && replica->primary() != nullptr && PartitionNumber(record) == 0) {
+      rewinding_.Spawn(
+          [](auto task) -> Task<> { std::ignore = co_await task; }(FinishRewind(*original)));
+    }
+    replication::RecentLog& log = replica->store().recent();
+    if (log.oldest() == nullptr) continue;
+    const Result<Writer*> writer = WriterOf(id);
+    const auto needless = [&](const replication::RecentLog::Kept& kept) {
+      return kept.oldest < record.archiving.erase_before ||
+             now - kept.since >= record.settings.interval / 2 ||
+             (writer ? kept.last_write <= (*writer)->shipped()
+                     : now - kept.since >= kFollowersKeep);
+    };
+    while (log.oldest() != nullptr && needless(*log.oldest())) log.LetOldestGo();
+    kept_bytes += log.memory_bytes();
+    keeping.emplace(writer ? log.memory_bytes() : SIZE_MAX, &log);
+  }
+  for (const auto& [rank, log] : keeping) {
+    while (kept_bytes > context_.engines.memory.limits().host_bytes / 2 &&
+           log->oldest() != nullptr) {
+      kept_bytes -= log->oldest()->entries.memory_bytes();
+      log->LetOldestGo();
+    }
+  }
+}
+
+// The controller would get to it only in its next round.
+Task<> Archivist::NoteEnd(Vault vault, catalog::Database record) {
+  io::Patience patience(context_.runtime, 1s, 30s);
+  for (; settings_ == vault.settings(); co_await patience.Pause()) {
+    const Semaphore::Permit turn = co_await shared_.sweeps.Acquire();
+    const Instant now = co_await hooks_.tell_time();
+    const Result<Swept> swept =
+        co_await Sweep(vault, record.id, TermsOf(vault.settings(), record), now);
+    if (swept && (swept->holding.trouble.empty() || !swept->contents.drop_notes.empty() ||
+                  swept->contents.empty()))
+      co_return;
+  }
+}
+
+// By then the command has given up on that try, or has been cut off.
+Task<> Archivist::EndAbandonedStops() {
+  while (true) {
+    co_await io::Sleep(context_.runtime, kRewindPause);
+    std::vector<catalog::Database> stopped;
+    for (const auto& [id, replica] : replicas_.all()) {
+      if (replica->primary() != nullptr && !replica->record().archiving.stopped_by.empty())
+        stopped.push_back(replica->record());
+    }
+    if (stopped.empty()) continue;
+    co_await io::Sleep(context_.runtime, HoldWrites::kLongest / 2);
+    std::ignore = co_await ForEach(
+        stopped.size(), catalog::kPartitionsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+          for (const std::uint64_t rewind : stopped[i].archiving.stopped_by)
+            std::ignore = co_await ResumeWrites(context_.catalog, stopped[i], rewind);
+          co_return {};
+        });
+  }
+}
+
+// In case its command was cut off. A database can't serve once an in-sync replica has erased it.
+Task<Result<>> Archivist::FinishRewind(DbId original) {
+  NEAP_CO_LET(catalog::Database first, co_await context_.catalog.Get(original));
+  if (!first.archiving.replaced_by) co_return {};
+  NEAP_CO_LET(const auto partitions, co_await ReadPartitions(context_.catalog, std::move(first)));
+  for (const catalog::Database& one : partitions) {
+    const auto may_serve = [&](const NodeName& host) {
+      return Holds(one, host) || context_.directory.Removed(host);
+    };
+    if (!one.holders.empty() && std::ranges::all_of(one.config.in_sync, may_serve)) co_return {};
+  }
+  co_await io::Sleep(context_.runtime, replication::kGrant);
+  NEAP_CO_TRY(co_await PassNameOn(context_.catalog, original));
+  co_return {};
+}
+
+Result<Writer*> Archivist::WriterOf(DbId id) {
+  const auto found = writers_.find(id);
+  if (settings_ && found != writers_.end() && found->second.Fits(*settings_)) return &found->second;
+  return Fail(ErrorKind::kUnavailable, "no primary is archiving it");
+}
+
+Task<Result<Instant>> Archivist::Answer(CatchUp request) {
+  for (const Uptime asked = context_.runtime.Now();;) {
+    NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+    NEAP_CO_LET(const Vault vault, Open(settings_.value_or(catalog::Archive{})));
+    if (auto outcome = writer->CatchUp(vault, asked, request.to)) co_return *std::move(outcome);
+    if (context_.runtime.Now() - asked >= CatchUp::kLongest) {
+      const std::string trouble = writer->Report().trouble;
+      co_return Fail(ErrorKind::kUnavailable, "{}",
+                     trouble.empty() ? fmt::format("it is uploading, and its host has sent {}",
+                                                   FormatSize(shared_.uplink.uploaded_bytes))
+                                     : trouble);
+    }
+    co_await io::Sleep(context_.runtime, kCatchUpPause);
+  }
+}
+
+Task<Result<bool>> Archivist::Answer(CompareMark request) {
+  NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+  co_return writer->CompareMark(request.marked);
+}
+
+Task<Result<rpc::Done>> Archivist::Answer(HoldWrites request) {
+  const Duration length = std::clamp(request.length, Duration::zero(), HoldWrites::kLongest);
+  const Uptime until = context_.runtime.Now() + length;
+  NEAP_CO_LET(Writer * writer, WriterOf(request.id));
+  for (writer->hold().Ask(request.caller, length);
+       !writer->hold().Holds(request.caller) || writer->record().version < request.version;) {
+    if (context_.runtime.Now() >= until)
+      co_return Fail(ErrorKind::kUnavailable, "it is slow to hold its writes");
+    co_await io::Sleep(context_.runtime, kHoldPause);
+    NEAP_CO_LET(writer, WriterOf(request.id));
+  }
+  co_return rpc::Done{};
+}
+
+Task<Result<Held>> Archivist::Answer(ReleaseWrites request) {
+  NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+  co_return writer->Release(request.caller);
+}
+
+Task<Result<std::vector<Holding>>> Archivist::Answer(SweepArchive request) {
+  NEAP_CO_LET(const Vault vault, Open(request.archive));
+  const std::vector<catalog::Database>& records = request.records;
+  // Most databases that were ever dropped have nothing left.
+  std::optional<std::set<DbId>> present;
+  if (records.size() > kSweepsAtOnce) {
+    NEAP_CO_LET(present, co_await vault.ListDatabases());
+  }
+  if (present || records.empty()) NEAP_CO_TRY(co_await vault.CheckErases());
+  const Instant now = co_await hooks_.tell_time();
+  std::vector<Holding> holdings(records.size());
+  NEAP_CO_TRY(co_await ForEach(records.size(), kSweepsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    const DbId id = records[i].id;
+    holdings[i] = {id, Instant::max()};
+    if (present && !present->contains(id)) co_return {};
+    NEAP_CO_LET(Swept swept, co_await Sweep(vault, id, TermsOf(request.archive, records[i]), now));
+    holdings[i] = std::move(swept.holding);
+    co_return {};
+  }));
+  co_return holdings;
+}
+
+Task<Result<std::vector<DbId>>> Archivist::Answer(FindStrays request) {
+  NEAP_CO_LET(const Vault vault, Open(request.archive));
+  NEAP_CO_LET(std::set<DbId> ids, co_await vault.ListDatabases());
+  for (const DbId id : request.known) ids.erase(id);
+  std::vector<DbId> strays;
+  for (const DbId id : ids) {
+    NEAP_CO_LET(const Contents contents, co_await vault.List(id));
+    if (!contents.empty()) strays.push_back(id);
+  }
+  co_return strays;
+}
+
+Task<Result<rpc::Done>> Archivist::Answer(TryArchive request) {
+  NEAP_CO_LET(const Vault vault, Open(request.archive));
+  if (request.put_label) NEAP_CO_TRY(co_await vault.PutLabel());
+  NEAP_CO_TRY(co_await vault.CheckErases());
+  if (request.write) NEAP_CO_TRY(co_await vault.CheckReserves());
+  co_return rpc::Done{};
+}
+
+}  // namespace neap::archive

@@ -1,0 +1,96 @@
+#include "archive/shipper.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "io/crunch.h"
+
+namespace neap::archive {
+namespace {
+
+constexpr std::size_t kBytesAtOnce = 256 * kKiB;  // In one turn of the loop.
+constexpr std::size_t kSegmentBytes = 8 * kMiB;
+
+}  // namespace
+
+Failure Deposed() { return Fail(ErrorKind::kUnavailable, "its primary is changing"); }
+
+Shipper::Shipper(Uplink& uplink, const ImageOf& image_of, replication::Replica& replica,
+                 std::uint64_t series)
+    : uplink_(uplink),
+      image_of_(image_of),
+      replica_(replica),
+      log_(replica.store().recent()),
+      epoch_(replica.primary()->epoch()),
+      series_(series) {}
+
+const Shipper::End* Shipper::end() const {
+  return chain_ > 0 && log_.Reaches(end_.index) ? &end_ : nullptr;
+}
+
+void Shipper::Begin(End end) {
+  if (chain_++ > 0) Rare<"archive: the log has a gap">();
+  end_ = std::move(end);
+}
+
+bool Shipper::Leads() const {
+  return replica_.primary() != nullptr && replica_.primary()->epoch() == epoch_;
+}
+
+Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant moment) {
+  while (end() != nullptr && end_.index < through) {
+    const Semaphore::Permit room = co_await uplink_.segments.Acquire();
+    Segment segment{.previous = end_.object};
+    const LogIndex reached = co_await Gather(through, segment);
+    if (!Leads()) co_return Deposed();
+    if (end() == nullptr) break;
+
+    const engine::Manifest& manifest = replica_.store().history().manifest();
+    segment.record = replica_.record();
+    segment.times = image_of_(replica_, {.clock = manifest.clock, .slots = manifest.slots});
+    segment.flushed = log_.FlushedBy(reached);
+    SegmentName name{{end_.position, series_, Instant::max()}, {epoch_, through}, moment};
+    if (!segment.writes.empty()) name.stamp.floor = segment.writes.front().entry.time;
+    if (reached < through) {
+      name.end = {segment.writes.back().entry.epoch, reached};
+      name.moment = segment.TimeOf(segment.writes.back());
+    }
+    tally_.floor = std::min(tally_.floor, name.stamp.floor);
+
+    const std::size_t size_bytes = SizeBytes(segment.writes);
+    const Bytes contents = co_await io::Crunch(
+        replica_.context().runtime, size_bytes,
+        [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
+    NEAP_CO_TRY(co_await vault.Put(replica_.record().id, ToString(name),
+                                   [&] { return OnceConfirmed(contents, name.stamp.floor); }));
+    end_ = {name.end, reached, ToString(name), name.moment};
+    ++tally_.segments;
+    uplink_.uploaded_bytes += contents.size();
+  }
+  co_return {};
+}
+
+Task<LogIndex> Shipper::Gather(LogIndex through, Segment& segment) {
+  LogIndex reached = end_.index;
+  for (std::size_t bytes = 0; Leads() && end() != nullptr;) {
+    const std::size_t earlier = segment.writes.size();
+    reached = log_.Read(reached, through, kBytesAtOnce, segment.writes);
+    bytes += SizeBytes(std::span(segment.writes).subspan(earlier));
+    if (reached == through || bytes >= kSegmentBytes) break;
+    co_await io::Yield(replica_.context().runtime);
+  }
+  co_return reached;
+}
+
+// This commits the writes. It also shows that no successor has had them erased.
+Task<Result<Bytes>> Shipper::OnceConfirmed(Bytes contents, Instant floor) {
+  if (!Leads()) co_return Deposed();
+  const auto nothing = [](engine::Engine&) -> Task<Result<>> { co_return {}; };
+  NEAP_CO_LET(const replication::Served served, co_await replica_.primary()->Use(nothing));
+  if (served != replication::Served::kDone) co_return Deposed();
+  if (floor < replica_.record().archiving.erase_before)
+    co_return Fail(ErrorKind::kNotFound, "some of its log was erased before it was archived");
+  co_return contents;
+}
+
+}  // namespace neap::archive

@@ -1,0 +1,126 @@
+#include "control/partition_keeper.h"
+
+#include <algorithm>
+
+#include "base/sync.h"
+#include "catalog/partition_records.h"
+#include "catalog/partitions.h"
+#include "catalog/password.h"
+#include "control/quota_shares.h"
+#include "purge/holders.h"
+
+namespace neap::control {
+namespace {
+
+using catalog::Database;
+
+// A command that is still running has usually finished by then.
+constexpr Duration kCommandsTurn = 1s;
+
+std::uint64_t EditionOf(const Database& record) {
+  return record.partition ? record.partition->edition : 0;
+}
+
+}  // namespace
+
+void MarkDropped(Database& record, Instant now) {
+  const Database before = record;
+  record.dropped = true;
+  catalog::EndPasswords(record.passwords);
+  record.live_import.reset();
+  purge::NoteDepartures(before, record, now);
+}
+
+Task<Result<std::vector<Database>>> AlignPartitions(io::Runtime& runtime, catalog::Catalog& catalog,
+                                                    DbId first) {
+  NEAP_CO_LET(Database decided, co_await catalog.Get(first));
+  const bool dropped = decided.dropped;
+  if (dropped && decided.partitioning) NEAP_CO_TRY(co_await EndCreation(catalog, first));
+  NEAP_CO_LET(std::vector<Database> records, co_await ReadPartitions(catalog, std::move(decided)));
+  // It is the first's, unless a rebuild has put that back as it was before the last change.
+  const Database latest = std::ranges::max(records, {}, EditionOf);
+  const auto align = [&](Database& record) -> Result<> {
+    dropped ? MarkDropped(record, runtime.WallTime()) : TakeEdition(record, latest);
+    return {};
+  };
+  const auto update = [&](std::size_t i) -> Task<Result<>> {
+    Database& record = records[i];
+    if (record.dropped || (!dropped && EditionOf(record) == EditionOf(latest))) co_return {};
+    NEAP_CO_LET(record, co_await catalog.Update(record.id, align));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await ForEach(records.size(), catalog::kPartitionsAtOnce, update));
+  co_return records;
+}
+
+void PartitionKeeper::OnDatabase(const Database& record) {
+  if (!record.partition) return;
+  splitter_.OnRecord(record);
+  const DbId first = record.partition->first;
+  if (record.id == first)
+    record.dropped ? void(dropped_.insert(first)) : void(dropped_.erase(first));
+  std::map<DbId, Seen>& partitions = live_[first];
+  partitions[record.id] = {record.partition->edition, record.partition->max_bytes,
+                           record.settings.max_bytes,
+                           record.partitioning ? record.partitioning->slots.size() : 0};
+  if (record.dropped) partitions.erase(record.id);
+  if (partitions.empty()) live_.erase(first);
+  changed_.insert(first);
+  if (aligning_.empty()) aligning_.Spawn(AlignWhileNeeded());
+}
+
+bool PartitionKeeper::Aligned(DbId first) const {
+  const auto found = live_.find(first);
+  if (found == live_.end()) return true;
+  const std::uint64_t edition = found->second.begin()->second.edition;
+  return !dropped_.contains(first) && std::ranges::all_of(found->second, [=](const auto& each) {
+    return each.second.edition == edition;
+  });
+}
+
+Task<> PartitionKeeper::AlignWhileNeeded() {
+  while (!changed_.empty()) {
+    co_await io::Sleep(runtime_, kCommandsTurn);
+    for (const DbId first : std::exchange(changed_, {})) {
+      if (Aligned(first)) continue;
+      const auto aligned = co_await AlignPartitions(runtime_, catalog_, first);
+      if (!aligned && aligned.error().kind != ErrorKind::kNotFound) changed_.insert(first);
+    }
+  }
+}
+
+Task<> PartitionKeeper::ShareQuotas() {
+  for (auto next = live_.begin(); next != live_.end();) {
+    const DbId first = next->first;
+    co_await ShareQuota(first);
+    next = live_.upper_bound(first);
+  }
+}
+
+Task<> PartitionKeeper::ShareQuota(DbId first) {
+  const std::map<DbId, Seen>& partitions = live_.at(first);
+  const Seen whole = partitions.contains(first) ? partitions.at(first) : Seen{};
+  if (whole.limit_bytes == 0 || whole.partitions != partitions.size() || !Aligned(first)) co_return;
+  std::vector<DbId> ids;
+  std::vector<QuotaUse> uses;
+  for (const auto& [id, seen] : partitions) {
+    const auto measured = map_.databases().find(id);
+    if (measured == map_.databases().end() || measured->second.reports == 0) co_return;
+    ids.push_back(id);
+    uses.push_back({measured->second.own_bytes(), seen.share_bytes});
+  }
+  const std::vector<std::uint64_t> shares =
+      BetterShares(whole.limit_bytes, uses).value_or(std::vector<std::uint64_t>{});
+  const auto give = [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_TRY(co_await catalog_.Update(ids[i], [&](Database& record) -> Result<> {
+      if (!record.dropped && EditionOf(record) == whole.edition)
+        record.settings.max_bytes = shares[i];
+      return {};
+    }));
+    co_return {};
+  };
+  // The next round puts right what this one leaves undone.
+  std::ignore = co_await ForEach(shares.size(), catalog::kPartitionsAtOnce, give);
+}
+
+}  // namespace neap::control

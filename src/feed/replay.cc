@@ -1,0 +1,212 @@
+#include "feed/replay.h"
+
+#include "base/rare.h"
+#include "collections/table.h"
+#include "feed/backlog.h"
+#include "rdb/reader.h"
+#include "redis/data_commands.h"
+#include "redis/limits.h"
+#include "redis/types/streams.h"
+
+namespace neap::feed {
+namespace {
+
+using redis::IsWord;
+
+bool IsAny(std::string_view word, std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(names, [word](std::string_view name) { return IsWord(word, name); });
+}
+
+// A source turns a rough trim into an exact one but leaves its LIMIT, which replicas ignore.
+void DropTrimLimit(std::vector<std::string_view>& args) {
+  if (!IsAny(args[0], {"xadd", "xtrim"})) return;
+  for (std::size_t i = 2; i + 1 < args.size();) {
+    if (IsWord(args[i], "limit")) {
+      const auto at = args.begin() + static_cast<std::ptrdiff_t>(i);
+      args.erase(at, at + 2);
+    } else if (IsAny(args[i], {"maxlen", "minid"})) {
+      i += args[i + 1] == "=" ? 3 : 2;
+    } else if (IsWord(args[i], "nomkstream")) {
+      ++i;
+    } else {
+      return;
+    }
+  }
+}
+
+// Redis 8.8 takes options after the fields too, and passes them on there.
+void PutFieldsLast(std::vector<std::string_view>& args) {
+  if (args.size() < 4 || !IsAny(args[0], {"hsetex", "hpexpireat"})) return;
+  const auto fields = std::find_if(args.begin() + 2, args.end() - 1,
+                                   [](std::string_view word) { return IsWord(word, "fields"); });
+  if (fields == args.end() - 1) return;
+  const std::int64_t count = redis::ParseInteger(fields[1]).value_or(0);
+  const std::int64_t words_each = IsWord(args[0], "hsetex") ? 2 : 1;
+  if (count > 0 && count <= (args.end() - fields - 2) / words_each)
+    std::rotate(fields, fields + 2 + (count * words_each), args.end());
+}
+
+// A source passes on such a command, and not what it found first or how it broke ties.
+bool StoresByChance(redis::Args args) {
+  const auto has = [args](std::string_view option) {
+    return std::ranges::any_of(args.subspan(2), [=](auto word) { return IsWord(word, option); });
+  };
+  if (IsWord(args[0], "sort")) return has("by") && has("alpha") && has("store");
+  return IsAny(args[0], {"georadius", "georadiusbymember", "geosearchstore"}) && has("count");
+}
+
+// The other database that a command names, or zero.
+std::int64_t TargetDatabase(redis::Args args) {
+  std::int64_t target = 0;
+  for (std::size_t i = 2; i < args.size() && IsAny(args[0], {"move", "copy"}); ++i) {
+    if (IsWord(args[0], "move") || (i > 3 && IsWord(args[i - 1], "db")))
+      target = std::max(target, redis::ParseInteger(args[i]).value_or(0));
+  }
+  return target;
+}
+
+// Only an error that has a quotation mark, or a script's, can have a tenant's words.
+std::string_view Discreet(std::string_view command, std::string_view reply) {
+  const bool quotes = redis::IsScript(command) || reply.find('\'') != std::string_view::npos;
+  return reply.substr(1, reply.find_first_of(quotes ? " \r" : "\r") - 1);
+}
+
+class Player {
+ public:
+  Player(engine::Transaction& transaction, Replayed& state, bool before_redis_7)
+      : state_(state),
+        before_redis_7_(before_redis_7),
+        call_{.transaction = transaction,
+              .reply = redis::Writer(reply_, redis::Protocol::kResp2),
+              .header = header_,
+              .reply_limit = redis::kMaxMessageBytes,
+              .may_write = true} {}
+
+  Task<Result<>> Play(std::string_view rest) {
+    engine::Transaction& transaction = call_.transaction;
+    Meter& meter = call_.meter;
+    while (!rest.empty()) {
+      const std::size_t size_before = rest.size();
+      const std::size_t written_before = transaction.written_bytes();
+      selected_ = state_.position.selected;
+      changes_ = 0;
+      NEAP_CO_TRY(co_await PlayCommandOrBlock(rest));
+      if (halted()) {
+        transaction.Undo(written_before);
+        break;
+      }
+      state_.position.offset += size_before - rest.size();
+      state_.position.selected = selected_;
+      state_.position.changes += changes_;
+      if (meter.spent() >= (meter.crowded() ? redis::kTurnBytes / 4 : redis::kTurnBytes)) break;
+    }
+    co_return {};
+  }
+
+ private:
+  [[nodiscard]] bool halted() const {
+    return !state_.obstacle.empty() || state_.wanted_families > 0;
+  }
+
+  Result<> Stop(std::string_view why) {
+    state_.obstacle = fmt::format("the source ran {}, {}", rdb::Shown(args_[0]), why);
+    return {};
+  }
+
+  Task<Result<>> PlayCommandOrBlock(std::string_view& rest) {
+    const std::size_t written_before = call_.transaction.written_bytes();
+    for (bool in_block = false;;) {
+      if (call_.meter.MustRest()) co_await call_.meter.Rest();
+      if (!TakeCommand(rest, args_).value_or(false))
+        co_return Fail(ErrorKind::kInvalid, "a piece of the source's commands is malformed");
+      call_.meter.Spend(kOperationCost / 2);
+      if (IsAny(args_[0], {"multi", "exec"})) {
+        in_block = IsWord(args_[0], "multi");
+      } else if (IsWord(args_[0], "select") && args_.size() == 2) {
+        const std::int64_t number = redis::ParseInteger(args_[1]).value_or(-1);
+        selected_ = std::in_range<std::uint32_t>(number) ? number : UINT32_MAX;
+      } else if (!IsAny(args_[0], {"ping", "replconf", "publish", "spublish"})) {
+        NEAP_CO_TRY(co_await Write());
+      }
+      if (call_.transaction.written_bytes() - written_before > redis::kMaxMessageBytes)
+        co_return Stop("in a transaction that writes more than the limit here");
+      if (halted() || !in_block) co_return {};
+    }
+  }
+
+  Task<Result<>> Write() {
+    PutFieldsLast(args_);
+    DropTrimLimit(args_);
+    const redis::DataCommand* const command = redis::DataCommands().Find(args_[0]);
+    if (command == nullptr) co_return Stop("which Neap lacks");
+    // PFCOUNT is passed on only for the count that it caches.
+    if (command->signature.access <= redis::Access::kRead) co_return {};
+    if (!command->signature.Accepts(args_)) co_return Stop("with arguments that Neap lacks");
+    if (!command->signature.KeysFit(args_)) co_return Stop("with a key past the limit here");
+    if (StoresByChance(args_)) co_return Stop("in a form that may store another result here");
+    if (!selected_) co_return Stop("without saying in which of its databases");
+    const std::optional<FamilyIndex> family = call_.FamilyNumbered(*selected_);
+    const std::int64_t highest = std::max<std::int64_t>(*selected_, TargetDatabase(args_));
+    if (!family || !call_.FamilyNumbered(highest)) {
+      state_.wanted_families = static_cast<std::size_t>(highest) + 1;
+      co_return {};
+    }
+    call_.family = *family;
+    NEAP_CO_LET(const bool expiry, co_await IsExpiry());
+    changes_ += expiry ? 0 : 1;
+    call_.Begin(args_);
+    const bool old_claim = before_redis_7_ && IsWord(args_[0], "xclaim");
+    Result<> ran = co_await (old_claim ? redis::ClaimAsBeforeRedis7 : command->run)(call_);
+    NEAP_CO_TRY(call_.Conclude(std::move(ran)));
+    if (call_.meter.starved()) co_return Meter::Starved();
+    // A source passes on only what worked there.
+    if (const std::string_view reply = call_.reply.From(call_.reply_start); reply.starts_with('-'))
+      co_return Stop(fmt::format("which Neap refused: {}", Discreet(args_[0], reply)));
+    call_.reply.Rewind(call_.reply_start);
+    co_return {};
+  }
+
+  // Even a source with no clients deletes what has expired, by a clock that may be a little ahead.
+  Task<Result<bool>> IsExpiry() {
+    const bool of_fields = IsWord(args_[0], "hdel");
+    if (!of_fields && (args_.size() != 2 || !IsAny(args_[0], {"del", "unlink"}))) co_return false;
+    const auto ended = [this](const redis::Found& found) {
+      return !found || (found->expiry && *found->expiry <= call_.PeekTime() + engine::kMostLag);
+    };
+    NEAP_CO_LET(redis::Found value, co_await call_.Get(args_[1]));
+    if (!of_fields) co_return ended(value);
+    collections::Table hash(call_.transaction, {call_.family, args_[1]}, collections::Type::kHash);
+    if (!hash.Load(std::move(value))) co_return false;
+    for (const std::string_view field : std::span(args_).subspan(2)) {
+      NEAP_CO_LET(const redis::Found found, co_await hash.FindWithExpiry(field));
+      if (!ended(found)) co_return false;
+    }
+    co_return true;
+  }
+
+  Replayed& state_;
+  bool before_redis_7_;
+  std::string reply_;
+  redis::Header header_;
+  redis::Call call_;
+  std::vector<std::string_view> args_;
+  // These two are of the command or block that is under way.
+  std::optional<std::uint32_t> selected_;
+  std::uint64_t changes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<>> Replay(engine::Transaction& transaction, const Piece& piece, Replayed& state) {
+  const Position& position = state.position;
+  if (position.sealed || position.history != piece.history || position.offset < piece.offset)
+    co_return {};
+  const std::uint64_t done = position.offset - piece.offset;
+  if (done > 0) Rare<"feed: commands that had been applied came again">();
+  if (done >= piece.commands.size()) co_return {};
+  transaction.SeeExpired();
+  Player player(transaction, state, piece.before_redis_7);
+  co_return co_await player.Play(piece.commands.view().substr(done));
+}
+
+}  // namespace neap::feed

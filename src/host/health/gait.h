@@ -1,0 +1,121 @@
+// host/health/gait.h: notices that this host has become much slower than its peers, and steps it
+// aside.
+//
+// Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
+// and its network add to that, beyond what they usually do. It counts as slow only while most of
+// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody.
+//
+// What the host's own work explains is no drag, since the work would follow its databases. So the
+// processor is timed on a thread that has no other work. The disk and the network can only be timed
+// on loops, and are excused for how late those loops are, and for the bytes that they carry.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "catalog/sidelines.h"
+#include "host/health/drag.h"
+#include "host/health/gauge.h"
+#include "host/routing/backlogs.h"
+#include "replication/replicas.h"
+
+namespace neap::host {
+
+class Gait {
+ public:
+  explicit Gait(replication::Replicas& replicas)
+      : replicas_(replicas), context_(replicas.context()), disks_(replicas.contexts().size()) {}
+
+  // It measures only while tenants are active, here or on a peer.
+  void Start(rpc::Handlers& handlers);
+
+  // What is slow and by how much, while the host counts as slow. Otherwise empty.
+  [[nodiscard]] std::string trouble() const;
+  // Fails with kSystem once it has been aside for as long as a host may be away.
+  [[nodiscard]] Result<> CheckWorthKeeping() const;
+
+ private:
+  struct Peer {
+    Gauge round_trip;
+    std::optional<AskDrag::Reply> said;  // Absent if it has not answered lately.
+    Uptime heard{};
+    std::optional<Uptime> stalled_last;  // For long.
+    std::optional<Uptime> stalled_before;
+    LossGauge losses;
+    Scope asking;
+  };
+  struct Disk {
+    Gauge commits;
+    bool lame = false;  // It had much of the drag, when the host last had any.
+    // As last sampled.
+    std::uint64_t syncs = 0;
+    Duration syncing{};
+    std::uint64_t logged_bytes = 0;
+    Uptime doubted_until{};  // After a slow commit.
+    Scope trying;
+  };
+  struct Drag {
+    [[nodiscard]] Duration total() const { return disk + processor + network; }
+
+    Duration disk{};  // Of the slowest.
+    Duration processor{};
+    Duration network{};
+    Duration usual{};  // Of a commit, without any of them.
+  };
+
+  [[nodiscard]] bool TenantsActive() const;
+  [[nodiscard]] bool Measuring() const;
+  [[nodiscard]] Duration Lateness() const;
+  [[nodiscard]] bool Strained() const;
+  [[nodiscard]] Duration DragOf(const Disk& disk) const;
+  [[nodiscard]] bool InDoubt(const Disk& disk) const;
+  [[nodiscard]] bool NetworkInDoubt() const;
+  [[nodiscard]] Duration LossDrag(Duration stall) const;
+  [[nodiscard]] bool SeveralLinksLose(bool (LossGauge::*how)() const) const;
+  [[nodiscard]] Drag OwnDrag() const;
+  [[nodiscard]] bool MostPeersAreUnder(Duration drag) const;
+
+  Task<> Run();
+  Task<> SampleProcessor();
+  void SampleDisk(const replication::Context& folder);
+  Task<> TryDisk(const replication::Context& folder);
+  void ChoosePeers();
+  Task<> Ask(NodeName name, Peer& peer);
+  void NoteTrip(Peer& peer, Duration trip);
+  void Judge();
+  Task<> StandAside();
+  void SetAside(bool aside);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_;
+  catalog::Sidelines sidelines_{context_.runtime, context_.catalog.consensus(), context_.self};
+
+  std::vector<Disk> disks_;  // By folder.
+  Gauge processor_;
+  Gauge lateness_;  // Of the loop, for whatever cause.
+  Gauge stalls_;    // Of whichever link, if another has had one too.
+  Gauge total_;
+  std::map<NodeName, Peer> peers_;
+  Backlogs backlogs_{context_};
+  std::optional<Uptime> stalled_last_;  // Any one link.
+  Uptime wanted_until_{};
+  Uptime trial_until_{};
+
+  bool slow_ = false;
+  bool aside_ = false;
+  bool by_network_ = false;
+  // It has been as bad as silent, which gets a host evicted however many others have been.
+  bool grave_ = false;
+  std::optional<Uptime> limping_since_;
+  Uptime dragged_last_{};
+  Uptime limped_last_{};
+  Uptime aside_since_{};
+  Duration probation_{};
+  std::string cause_;
+  Signal recovered_;
+  Scope standing_aside_;
+  Scope scope_;
+};
+
+}  // namespace neap::host

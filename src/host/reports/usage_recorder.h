@@ -1,0 +1,77 @@
+// host/reports/usage_recorder.h: notes what each tenant uses of this host, and keeps that on three
+// hosts. See journal/usage.md.
+#pragma once
+
+#include "host/reports/sheet_store.h"
+#include "replication/replicas.h"
+#include "tenancy/shares.h"
+
+namespace neap::host {
+
+class UsageRecorder {
+ public:
+  static constexpr Duration kPeriod = 20s;
+  static constexpr Duration kRepairPause = 2min;
+
+  // The few tenants with the most requests in the last period.
+  struct Busiest {
+    Duration period{};
+    std::vector<UsageRow> rows;
+  };
+
+  UsageRecorder(replication::Replicas& replicas, tenancy::Shares& shares, io::Disk& disk)
+      : replicas_(replicas), shares_(shares), store_(runtime_, disk) {}
+
+  void Start(rpc::Handlers& handlers);
+  void NoteJob(DbId db, std::uint64_t input_bytes);
+  // For a host that is about to stop. It waits only a moment for the disk and for others.
+  Task<> Finish();
+
+  [[nodiscard]] const Busiest& busiest() const { return busiest_; }
+  [[nodiscard]] SheetStore& sheets() { return store_; }
+
+ private:
+  // The hosts that take sheets, by the checksums of their names.
+  using Ring = std::map<std::uint64_t, NodeName>;
+
+  [[nodiscard]] bool stores() const { return runtime_.format() >= Format::kV6; }
+  [[nodiscard]] Ring CurrentRing() const;
+  // Other than this host.
+  [[nodiscard]] std::vector<NodeName> KeepersOf(SheetId id, const Ring& ring) const;
+
+  [[nodiscard]] Result<rpc::Peer> PeerOf(const NodeName& host) const;
+
+  Task<> RecordForEver();
+  // Returns the sheet's new version, if it has one, once the store has it.
+  Task<std::optional<Sheet>> Record();
+  Task<> CountTraffic(Duration elapsed);
+  Task<> CountStorage(Duration elapsed);
+  void Add(DbId id, std::string_view name, const tenancy::BilledUsage& usage);
+  void Add(const catalog::Database& record, const tenancy::BilledUsage& usage);
+  Task<> RecordAndSend(Duration limit);
+  Task<Result<>> Send(NodeName keeper, Sheet sheet, Duration limit);
+  Task<Result<std::vector<SheetId>>> Answer(ListSheets request);
+
+  Task<> RepairForEver();
+  Task<Result<>> Repair(const Ring& ring);
+  Task<Result<>> SendMissing(NodeName keeper, std::vector<SheetId> ids);
+
+  replication::Replicas& replicas_;
+  replication::Context& context_ = replicas_.context();
+  io::Runtime& runtime_ = context_.runtime;
+  tenancy::Shares& shares_;
+  SheetStore store_;
+  rpc::Dialer dialer_{runtime_, context_.network};
+
+  Semaphore recording_{1};
+  Uptime recorded_ = runtime_.Now();
+  std::optional<SheetId> sheet_;
+  std::map<DbId, UsageRow> rows_;      // Of that sheet.
+  std::map<DbId, UsageRow> fresh_;     // What it has yet to be given.
+  std::map<DbId, std::uint64_t> led_;  // The epoch in which each was led, when last recorded.
+  Busiest busiest_;
+  Uptime next_repair_{};
+  Scope scope_;
+};
+
+}  // namespace neap::host

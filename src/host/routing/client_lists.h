@@ -1,0 +1,26 @@
+// host/routing/client_lists.h: gathers a tenant's connections from the other hosts, and may close
+// them.
+//
+// A tenant may connect to any host, and nothing central knows where it has. So all are asked.
+#pragma once
+
+#include <string>
+
+#include "redis/client_list.h"
+#include "replication/context.h"
+
+namespace neap::host {
+
+// From format 4.
+struct ListClients {
+  static constexpr std::size_t kFieldsInV5 = 1;
+  static constexpr rpc::Type kType = 102;
+  using Reply = std::string;  // A line for each.
+  DbId id{};
+  redis::ClientQuery query;
+};
+
+// The lines end with redis::kIncompleteListLine unless each of them answers.
+Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, ListClients request);
+
+}  // namespace neap::host

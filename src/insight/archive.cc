@@ -1,0 +1,55 @@
+#include "insight/archive.h"
+
+#include <algorithm>
+
+#include "catalog/partitions.h"
+
+namespace neap::insight {
+
+archive::Lag ArchiveLag(const admin::Survey& survey) {
+  archive::Lag all;
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report) continue;
+    const archive::Lag& lag = host.report->archive;
+    all.behind += lag.behind;
+    all.late += lag.late;
+    all.oldest_change = std::max(all.oldest_change, lag.oldest_change);
+    if (all.trouble.empty() && !lag.trouble.empty())
+      all.trouble = fmt::format("{}: {}", host.node.name, lag.trouble);
+  }
+  return all;
+}
+
+std::vector<Finding> CheckArchive(const admin::Survey& survey) {
+  const archive::Lag lag = ArchiveLag(survey);
+  const std::string why = lag.trouble.empty() ? "" : ": " + lag.trouble;
+  std::vector<Finding> findings;
+  if (lag.behind > 0) {
+    findings.push_back({Severity::kProblem, "archive",
+                        fmt::format("The archive is up to {} behind, for {} of the databases{}.",
+                                    FormatDuration(lag.oldest_change), lag.behind, why),
+                        "Run `neap archive show`."});
+  }
+  if (lag.late > 0) {
+    findings.push_back(
+        {Severity::kProblem, "archive",
+         fmt::format("The archive is late in erasing, for {} of the databases{}.", lag.late, why),
+         "Run `neap purges --late`."});
+  }
+  if (findings.empty() && !why.empty()) {
+    findings.push_back({Severity::kWarning, "archive",
+                        fmt::format("The archive is in trouble{}.", why),
+                        "Run `neap archive show`."});
+  }
+  for (const admin::DatabaseView& view : survey.databases) {
+    const catalog::Database& copy = view.record;
+    if (copy.dropped || !copy.archiving.replaces || PartitionNumber(copy) > 0) continue;
+    findings.push_back(
+        {Severity::kWarning, "archive",
+         fmt::format("{} is the copy of a rewind that has not finished.", copy.name),
+         fmt::format("If none is running, run it again, or `neap db drop {}`.", copy.name)});
+  }
+  return findings;
+}
+
+}  // namespace neap::insight

@@ -1,0 +1,16 @@
+// insight/archive.h: whether the archive keeps up, and erases on time.
+#pragma once
+
+#include <vector>
+
+#include "admin/survey.h"
+#include "insight/finding.h"
+
+namespace neap::insight {
+
+// Over the hosts that answered.
+[[nodiscard]] archive::Lag ArchiveLag(const admin::Survey& survey);
+
+[[nodiscard]] std::vector<Finding> CheckArchive(const admin::Survey& survey);
+
+}  // namespace neap::insight

@@ -1,0 +1,21 @@
+// redis/spanning.h: commands that go to every partition, such as KEYS and FLUSHDB.
+//
+// Each partition is told how many slots the host believes it to have, and does nothing if that is
+// wrong. Partitions only ever split. So one in a newer map has either been covered wholly or not at
+// all, and each slot is covered exactly once, whatever splits meanwhile. No writer is held up.
+#pragma once
+
+#include "redis/routing.h"
+
+namespace neap::redis {
+
+// As RunRouted, for a batch whose first step is for all partitions.
+Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending sending);
+
+// Those whose keys it lists and counts. A cluster client asks every shard, and adds them up.
+[[nodiscard]] SlotSet ListedSlots(Session& session);
+
+// The text of that script, if some partition that answers has it.
+Task<std::optional<std::string>> FindScript(Session& session, std::string sha);
+
+}  // namespace neap::redis

@@ -1,0 +1,1 @@
+neap_part(transfer USES neap_collections neap_rdb)

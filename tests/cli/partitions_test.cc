@@ -1,0 +1,113 @@
+// What reports say of a database that has partitions.
+#include "catalog/partitions.h"
+
+#include <gmock/gmock.h>
+
+#include "cli/dashboard/matches.h"
+#include "cli/operate/insight_output.h"
+#include "insight/doctor.h"
+#include "tests/insight/fleet.h"
+
+namespace neap::cli {
+namespace {
+
+using testing::HasSubstr;
+
+class PartitionReportTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kPartitions = 4;
+
+  PartitionReportTest() {
+    for (admin::DatabaseView& view : survey.databases) {
+      for (auto& [host, replica] : view.replicas)
+        replica.standing = replication::Standing::kCurrent;
+    }
+    catalog::Database& first = survey.databases.front().record;
+    first.name = "big";
+    first.settings.families = {"default"};
+    first.settings.max_bytes = 100 * insight::kDatabaseBytes;
+    MakeFirstPartition(first, catalog::EvenPartitioning(kPartitions));
+    if (first.partitioning) first.partitioning->created = true;
+    for (std::uint32_t number = 1; number < kPartitions; ++number) {
+      catalog::Database& record = survey.databases[number].record;
+      const catalog::Database draft = DraftOfPartition(first, number);
+      std::tie(record.id, record.name, record.settings, record.partition) =
+          std::tie(draft.id, draft.name, draft.settings, draft.partition);
+    }
+  }
+
+  [[nodiscard]] Json Shown() const { return DatabaseJson(Wholes(survey.databases).front()); }
+
+  admin::Survey survey = insight::WellFleet(6, 2, kPartitions);
+};
+
+TEST_F(PartitionReportTest, ShowSumsThemAndListsEach) {
+  const Json shown = Shown();
+  EXPECT_EQ(shown["name"], "big");
+  EXPECT_EQ(shown["state"], "serving");
+  EXPECT_TRUE(shown["primary"].is_null());
+  EXPECT_EQ(shown["bytes"], kPartitions * insight::kDatabaseBytes);
+  EXPECT_EQ(shown["families"][0]["bytes"], shown["bytes"]);
+  EXPECT_EQ(shown["max_bytes"], 100 * insight::kDatabaseBytes);
+  ASSERT_EQ(shown["partitions"].size(), kPartitions);
+  const Json& second = shown["partitions"][1];
+  EXPECT_EQ(second["slots"].dump(), "[[4096,8191]]");
+  EXPECT_EQ(second["primary"], "host-1");
+  EXPECT_EQ(second["in_sync"].size(), 3);
+  EXPECT_EQ(second["bytes"], insight::kDatabaseBytes);
+  EXPECT_EQ(WhyOf("big", survey.databases, survey).json["findings"][0]["topic"], "ok");
+}
+
+TEST_F(PartitionReportTest, TheTroubleOfAnyIsThatOfTheWhole) {
+  for (const std::size_t number : {2, 3}) {
+    admin::DatabaseView& view = survey.databases[number];
+    insight::MakeOverdue(view);
+    view.replicas[view.record.config.primary].serving = false;
+    view.replicas[view.record.config.primary].obstacle = "it is stuck";
+  }
+  EXPECT_EQ(Shown()["purged_through"], TimeJson(survey.databases[2].PurgedThrough()));
+  EXPECT_EQ(Shown()["why_unavailable"], "partition 2: it is stuck");
+  EXPECT_THAT(StatusOf(survey).value().text, HasSubstr("0 of 1 serving"));
+  EXPECT_EQ(insight::Assess(survey).late.size(), 1);
+  const std::string why = WhyOf("big", survey.databases, survey).text;
+  EXPECT_THAT(why, HasSubstr("big:2: It is not serving: it is stuck"));
+  EXPECT_THAT(why, HasSubstr("Likewise big:3"));
+  EXPECT_THAT(why, testing::Not(testing::AnyOf(HasSubstr("on time"), HasSubstr("can't be found"))));
+}
+
+TEST_F(PartitionReportTest, DoctorNamesItOnce) {
+  for (admin::DatabaseView& view : survey.databases) view.record.wanted.resize(2);
+  const auto findings = insight::Diagnose(survey, insight::Assess(survey));
+  const auto copies = std::ranges::find(findings, "copies", &insight::Finding::topic);
+  ASSERT_NE(copies, findings.end());
+  EXPECT_THAT(copies->names, testing::ElementsAre("big"));
+}
+
+TEST_F(PartitionReportTest, TheDashboardListsItOnceInItsWorstState) {
+  admin::DatabaseView& last = survey.databases.back();
+  const auto all = dashboard::Search(survey.databases, {.host = last.record.wanted.back()});
+  ASSERT_EQ(all.size(), 1);
+  const Json row = RowJson(all.front());
+  EXPECT_EQ(row["name"], "big");
+  EXPECT_EQ(row["state"], "serving");
+  EXPECT_EQ(row["primary"], "4 partitions");
+  EXPECT_EQ(row["bytes"], kPartitions * insight::kDatabaseBytes);
+
+  last.replicas[last.record.config.primary].serving = false;
+  const auto troubled = dashboard::Search(survey.databases, {.state = "in trouble"});
+  ASSERT_EQ(troubled.size(), 1);
+  EXPECT_EQ(troubled.front().state, "unavailable");
+  EXPECT_TRUE(dashboard::Search(survey.databases, {.state = "serving"}).empty());
+}
+
+TEST_F(PartitionReportTest, NothingIsClaimedWhileOneIsOutOfSight) {
+  survey.databases.pop_back();
+  EXPECT_EQ(Shown()["state"], "unavailable");
+  EXPECT_TRUE(Shown()["bytes"].is_null());
+  EXPECT_EQ(Shown()["purged_through"], TimeJson(purge::kUnknown));
+  EXPECT_EQ(insight::Assess(survey).purge, insight::Purge::kAtRisk);
+  EXPECT_THAT(WhyOf("big", survey.databases, survey).text, HasSubstr("partition 3 can't be found"));
+}
+
+}  // namespace
+}  // namespace neap::cli
