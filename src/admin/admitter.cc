@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/catalog_loss.h"
 #include "admin/clocks.h"
@@ -24,6 +25,24 @@ constexpr std::size_t kClocksAskedFirst = 5;
 // rest.
 constexpr std::size_t kLeastChoices = 64;
 constexpr std::size_t kChoicesPerName = 8;
+// For hosts that have just been started to register.
+constexpr Duration kFirstStartLimit = 10s;
+constexpr Duration kFirstStartPause = 100ms;
+
+// At a cluster's first start, its file names hosts that the catalog has yet to hear from.
+Task<> AwaitFirstHosts(Cluster& cluster) {
+  const auto too_soon = [&] {
+    const std::size_t registered =
+        std::ranges::count(cluster.directory().nodes() | std::views::values, catalog::Role::kHost,
+                           &catalog::Node::role);
+    return registered < std::min<std::size_t>(cluster.directory().settings().ReplicasOfNew(),
+                                              cluster.Names(catalog::Role::kHost).size());
+  };
+  if (!too_soon() || SurelyLost(co_await SurveyNodes(cluster))) co_return;
+  io::Runtime& runtime = cluster.runtime();
+  const Uptime deadline = runtime.Now() + std::min(kFirstStartLimit, cluster.patience());
+  while (too_soon() && runtime.Now() < deadline) co_await io::Sleep(runtime, kFirstStartPause);
+}
 
 // In random order, but so that any first few cover the zones evenly.
 std::vector<NodeName> InTurnByZone(Cluster& cluster) {
@@ -104,6 +123,7 @@ Failure Taken(const std::string& name) {
 }
 
 Task<Result<>> Admitter::Load(const std::vector<std::string>& names) {
+  co_await AwaitFirstHosts(cluster_);
   map_.SetNodes(cluster_.directory().nodes());
   NEAP_CO_TRY(co_await ConsultEnough(std::max(kLeastChoices, kChoicesPerName * names.size())));
   // Lateness counts from a database's creation, so one wrong clock should not date it.

@@ -72,6 +72,8 @@ Task<Result<>> CheckNotLost(Cluster& cluster) {
   });
 }
 
+bool SurelyLost(const Survey& survey) { return !survey.loss.empty() && survey.loss != kInDoubt; }
+
 Result<> CheckSettingsKnown(const Survey& survey) {
   NEAP_TRY(CheckAnyAnswer(survey));
   if (survey.settings_known && survey.loss != kInDoubt) return {};

@@ -26,4 +26,7 @@ Task<Result<>> CheckNotLost(Cluster& cluster);
 // Fails if the survey's settings are only the defaults that stand in for lost ones.
 [[nodiscard]] Result<> CheckSettingsKnown(const Survey& survey);
 
+// It is not so while the catalog may only be new.
+[[nodiscard]] bool SurelyLost(const Survey& survey);
+
 }  // namespace neap::admin

@@ -17,8 +17,14 @@ constexpr Duration kConnectLimit = 3s;
 // for ever.
 constexpr int kMostStarts = 3;
 constexpr Duration kLongestPause = 500ms;
-// A node that is there has answered by then, unless this machine is busy with other handshakes.
+// A node that is there has answered by then, unless it is slow.
 constexpr Duration kSuspicion = 200ms;
+// A lookout that has not answered by then may have been lost too, so the next is asked as well.
+constexpr Duration kNextLookout = 50ms;
+// A turn of the loop takes a step of some handshake if any is waiting, and one has fewer steps than
+// this. So they end as fast as they begin, however slow this machine is. An idle turn costs
+// nothing.
+constexpr int kTurnsPerDial = 4;
 
 Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
   // First, since the directory keeps its troubles to itself, and stays ready after etcd has gone.
@@ -135,14 +141,32 @@ Task<> Cluster::Stuck(Uptime news, Duration least) {
   }
 }
 
+Task<> Cluster::AwaitTurnToDial(rpc::Peer peer) {
+  if (dialer_.IsOpen(peer)) co_return;
+  const Semaphore::Permit turn = co_await dialling_.Acquire();
+  for (int turns = 0; turns < kTurnsPerDial && !dialer_.IsOpen(peer); ++turns)
+    co_await io::Yield(runtime_);
+}
+
 Task<> Cluster::KnownSilent(rpc::Peer peer) {
   co_await io::Sleep(runtime_, kSuspicion);
   const Promise<bool> silent;
   Scope asking;
-  if (!dialer_.IsOpen(peer)) {
-    for (const NodeName& lookout : control::Lookouts(nodes(), peer.name)) {
-      asking.Spawn(AskLookout({nodes().at(lookout).peer, lookout}, peer, silent));
-    }
+  if (!dialer_.IsOpen(peer)) asking.Spawn(AskLookouts(peer, silent));
+  co_await silent.Get();
+}
+
+// The nearest that answers is one that watches the peer.
+Task<> Cluster::AskLookouts(rpc::Peer peer, Promise<bool> silent) {
+  std::vector<rpc::Peer> lookouts;
+  for (const NodeName& name : control::Lookouts(nodes(), peer.name))
+    lookouts.push_back({nodes().at(name).peer, name});
+  Scope asking;
+  for (const rpc::Peer& lookout : lookouts) {
+    co_await AwaitTurnToDial(lookout);
+    asking.Spawn(AskLookout(lookout, peer, silent));
+    co_await io::Sleep(runtime_, kNextLookout);
+    if (dialer_.IsOpen(lookout) || dialer_.IsOpen(peer)) break;
   }
   co_await silent.Get();
 }

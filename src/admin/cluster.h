@@ -23,7 +23,7 @@ namespace neap::admin {
 inline constexpr Duration kQuickCall = 2s;
 // For one about all of a host's replicas, of which it may have tens of thousands.
 inline constexpr Duration kBulkCall = 30s;
-// A call's time runs during other calls' TLS handshakes, which all take turns on one thread.
+// Enough that silent nodes don't hold up the rest.
 inline constexpr std::size_t kCallsAtOnce = 128;
 // Ends the error of an operation that has run out of patience.
 inline constexpr std::string_view kSafeToRepeat = "It is safe to run this again";
@@ -88,6 +88,7 @@ class Cluster {
       co_return Fail(ErrorKind::kUnavailable, "{} is not in the cluster", node);
     }
     const rpc::Peer peer{found->second.peer, node};
+    co_await AwaitTurnToDial(peer);
     auto call = dialer_.Call(peer, std::move(message), limit);
     auto reply =
         co_await (dialer_.IsOpen(peer)
@@ -162,6 +163,8 @@ class Cluster {
   Task<Result<T>> UnlessStuck(Task<Result<T>> task, Wait& wait, Duration least) {
     return WhenEither(std::move(task), FailOnceStuck<T>(wait, least));
   }
+  // Paces dials, so that no call's time runs out behind this thread's own handshakes.
+  Task<> AwaitTurnToDial(rpc::Peer peer);
   // Returns only if the peer has yet to answer, and its lookouts have lost it.
   Task<> KnownSilent(rpc::Peer peer);
   template <class T>
@@ -170,6 +173,7 @@ class Cluster {
     co_return Fail(ErrorKind::kUnavailable, "cannot reach {}: no answer, here or at other hosts",
                    peer.address);
   }
+  Task<> AskLookouts(rpc::Peer peer, Promise<bool> silent);
   Task<> AskLookout(rpc::Peer lookout, rpc::Peer peer, Promise<bool> silent);
   // False if it is time to stop trying.
   Task<bool> PauseAfter(Error& error, Wait& wait);
@@ -184,6 +188,7 @@ class Cluster {
   bool directory_complete_ = false;
   std::map<NodeName, catalog::Node> hearsay_;
   rpc::Dialer dialer_;
+  Semaphore dialling_{1};
 };
 
 // For an attempt to say what it is waiting for.

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxOperations = 128;
 constexpr std::size_t kMaxBatchBytes = kMiB;  // Of 1.5 MiB, to leave room for the framing.
 
 constexpr std::size_t kMaxSenders = 4;
+// A slow etcd is sent fewer, fuller batches: a further sender needs this many more operations.
+constexpr std::size_t kWaitingPerSender = 64;
 constexpr Duration kQueueLimit = 5s;
 // Large, because etcd 3.4 walks the whole rest of the range for each page.
 constexpr int kPageItems = 20'000;
@@ -201,7 +203,8 @@ Task<Result<Json>> Etcd::Submit(Queue& queue, Operation operation) {
   const Promise<Result<Json>> reply = operation.reply;
   operation.queued = runtime_.Now();
   queue.waiting.push_back(std::move(operation));
-  if (queue.senders < kMaxSenders) {
+  const bool wanted = !gateway_.slow() || queue.waiting.size() > kWaitingPerSender * queue.senders;
+  if (wanted && queue.senders < kMaxSenders) {
     ++queue.senders;
     scope_.Spawn(SendWhileWaiting(queue));
   }

@@ -31,6 +31,10 @@ constexpr Duration kCallLimit = 4s;
 // A dial outlasts its callers. Otherwise a busy etcd would spend all of its time on handshakes with
 // nodes that had already hung up to try again.
 constexpr Duration kDialLimit = 8s;
+// Those times are for an etcd that answers quickly. None is less than this many of its slowest
+// recent answer, up to the limit of a dial. Each later answer halves that one, and a pause ends it.
+constexpr int kAnswersPerLimit = 4;
+constexpr Duration kSlownessLasts = 10s;
 constexpr std::size_t kMaxIdleLines = 4;
 constexpr std::size_t kMaxReplyBytes = 256 * kMiB;
 // Parsing more than this on the loop would hold up heartbeats.
@@ -89,16 +93,40 @@ Result<std::vector<Endpoint>> ParseEndpoints(const std::vector<std::string>& url
   return endpoints;
 }
 
-EtcdGateway::EtcdGateway(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints)
+EtcdGateway::EtcdGateway(io::Runtime& runtime, Connect connect, std::vector<Endpoint> endpoints)
     : runtime_(runtime),
-      network_(network),
+      connect_(std::move(connect)),
       endpoints_(std::move(endpoints)),
       current_(runtime.random().Below(endpoints_.size())) {}
 
+EtcdGateway::EtcdGateway(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints)
+    : EtcdGateway(
+          runtime,
+          [&network](const Endpoint& member) {
+            auto [stream, guard] = network.DialServer(member.address, member.tls);
+            return std::pair(std::move(stream), guard);
+          },
+          std::move(endpoints)) {}
+
 EtcdGateway::~EtcdGateway() = default;
 
+bool EtcdGateway::slow() const { return Stretched(kSuspicion) > kSuspicion; }
+
+Duration EtcdGateway::Stretched(Duration usual) const {
+  return std::max(usual, kAnswersPerLimit * slowest());
+}
+
+Duration EtcdGateway::slowest() const {
+  return runtime_.Now() - last_answer_ < kSlownessLasts ? slowest_ : Duration::zero();
+}
+
+void EtcdGateway::NoteAnswer(Duration took) {
+  slowest_ = std::clamp(took, slowest() / 2, kDialLimit / kAnswersPerLimit);
+  last_answer_ = runtime_.Now();
+}
+
 Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
-  const Uptime deadline = runtime_.Now() + kCallLimit;
+  const Uptime deadline = runtime_.Now() + Stretched(kCallLimit);
   for (std::size_t tries = 1;; ++tries) {
     NEAP_CO_LET(Line line, co_await Acquire(deadline));
     Result<Json> reply = co_await Call(std::move(line), path, request);
@@ -110,7 +138,7 @@ Task<Result<Json>> EtcdGateway::Read(std::string path, Json request) {
 }
 
 Task<Result<Json>> EtcdGateway::ReadOnceCurrent(std::string path) {
-  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
+  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + Stretched(kCallLimit)));
   if (const Result<> current = co_await io::WithTimeout(runtime_, kAskLimit, Probe(line));
       !current) {
     Abandon(line.endpoint);
@@ -122,7 +150,7 @@ Task<Result<Json>> EtcdGateway::ReadOnceCurrent(std::string path) {
 }
 
 Task<Result<Json>> EtcdGateway::Write(std::string path, Json request) {
-  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + kCallLimit));
+  NEAP_CO_LET(Line line, co_await Acquire(runtime_.Now() + Stretched(kCallLimit)));
   if (!replaced_.empty()) {
     (void)co_await io::WithTimeout(runtime_, kProbeLimit, Probe(line));
     if (replaced_.empty()) co_return co_await Write(std::move(path), std::move(request));
@@ -154,7 +182,7 @@ Task<Result<Instant>> EtcdGateway::AskTime(std::size_t endpoint, Duration limit)
 
 Task<Error> EtcdGateway::Stream(std::string path, Json request, Duration silence,
                                 std::function<Result<>(const Json&)> receive) {
-  Result<Line> line = co_await Acquire(runtime_.Now() + kCallLimit);
+  Result<Line> line = co_await Acquire(runtime_.Now() + Stretched(kCallLimit));
   if (!line) co_return line.error();
   Send(*line, path, request);
   co_return co_await WhenEither(ReadStream(*line, silence, receive),
@@ -178,6 +206,10 @@ Task<Error> EtcdGateway::ReadStream(Line& line, Duration silence,
       if (!message || !message->contains("result")) {
         flowing = Fail(ErrorKind::kUnknown, "etcd broke off the stream");
         break;
+      }
+      if (const std::int64_t term = TermOf(message->at("result")); term > term_) {
+        term_ = term;
+        lines_changed_.NotifyAll();
       }
       if (const Result<> taken = receive(message->at("result")); !taken) co_return taken.error();
     }
@@ -203,8 +235,7 @@ Task<Error> EtcdGateway::OnceCheckFails(std::size_t endpoint) {
 }
 
 EtcdGateway::Line EtcdGateway::Open(std::size_t endpoint) {
-  auto [stream, guard] =
-      network_.DialServer(endpoints_[endpoint].address, endpoints_[endpoint].tls);
+  auto [stream, guard] = connect_(endpoints_[endpoint]);
   return {std::make_unique<HttpSocket>(std::move(stream)), endpoint, guard};
 }
 
@@ -213,11 +244,13 @@ EtcdGateway::Line EtcdGateway::Open(std::size_t endpoint) {
 Task<> EtcdGateway::PreferMemberThatAnswers() {
   if (endpoints_.size() == 1 || cluster_.empty()) co_return;
   const auto next_member = [this] { return idle_.empty() ? current_ : idle_.back().endpoint; };
-  const auto is_quiet = [&] { return runtime_.Now() - last_heard_[next_member()] >= kQuiet; };
+  const auto is_quiet = [&] {
+    return runtime_.Now() - last_heard_[next_member()] >= Stretched(kQuiet);
+  };
   const std::size_t first = next_member();
   for (std::size_t turn = 0; turn < endpoints_.size() && is_quiet(); ++turn) {
     const std::shared_ptr<Result<>> check = BeginCheck((first + turn) % endpoints_.size());
-    const Uptime until = runtime_.Now() + kNextCheck;
+    const Uptime until = runtime_.Now() + Stretched(kNextCheck);
     while (is_quiet() && check->has_value() && runtime_.Now() < until)
       co_await io::WaitAtMost(runtime_, until - runtime_.Now(), lines_changed_);
   }
@@ -245,9 +278,10 @@ Task<Result<EtcdGateway::Line>> EtcdGateway::Acquire(Uptime deadline) {
   co_await PreferMemberThatAnswers();
   for (std::size_t left = endpoints_.size();; --left) {
     const std::size_t endpoint = current_;
-    const Uptime soon = runtime_.Now() + kProbeLimit;
+    const Duration limit = Stretched(kProbeLimit);
+    const Uptime soon = runtime_.Now() + limit;
     // Each caller need not find out for itself that a member is silent.
-    const Uptime silent = dialled_.contains(endpoint) ? dialled_.at(endpoint) + kProbeLimit : soon;
+    const Uptime silent = dialled_.contains(endpoint) ? dialled_.at(endpoint) + limit : soon;
     Result<Line> line = co_await AwaitLine(endpoint, left > 1 ? silent : std::max(soon, deadline));
     if (line) co_return line;
     Abandon(endpoint);
@@ -288,7 +322,12 @@ std::shared_ptr<Result<>> EtcdGateway::BeginDial(std::size_t endpoint) {
 // member is silent on every line, a new one too, while another member answers. A check fails while
 // etcd has no leader, so it is repeated until some member has answered, which also shows who leads.
 Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
+  const Uptime called = runtime_.Now();
   co_await io::Sleep(runtime_, kSuspicion);
+  while (runtime_.Now() - std::max(called, last_heard_[endpoint]) < Stretched(kSuspicion))
+    co_await io::Sleep(runtime_, kRecheck);
+  // As of now: the answers to everyone's checks will be slow for their handshakes.
+  const Duration suspicion = Stretched(kSuspicion);
   std::vector<std::shared_ptr<Result<>>> checks(endpoints_.size());
   const auto check_all = [&] {
     for (std::size_t member = 0; member < checks.size(); ++member)
@@ -306,7 +345,7 @@ Task<Result<Json>> EtcdGateway::OnceFrozen(std::size_t endpoint) {
   check_all();
   co_await io::Sleep(runtime_, kSuspicion);
   while (!pending(endpoint) || !any_answered() ||
-         runtime_.Now() - std::max(dialled_.at(endpoint), last_heard_[endpoint]) < kSuspicion) {
+         runtime_.Now() - std::max(dialled_.at(endpoint), last_heard_[endpoint]) < suspicion) {
     if (!any_answered()) check_all();
     co_await io::Sleep(runtime_, kRecheck);
   }
@@ -370,7 +409,7 @@ Task<Result<>> EtcdGateway::Probe(Line& line) {
 }
 
 Task<Result<Json>> EtcdGateway::Call(Line line, const std::string& path, const Json& request) {
-  Task<Result<Json>> exchange = Exchange(line, path, request, kCallLimit);
+  Task<Result<Json>> exchange = Exchange(line, path, request, Stretched(kCallLimit));
   if (endpoints_.size() > 1) {
     exchange = WhenEither(std::move(exchange),
                           WhenEither(OnceFrozen(line.endpoint), OnceLeaderChanges(term_)));
@@ -390,12 +429,15 @@ Task<Result<Json>> EtcdGateway::Exchange(Line& line, const std::string& path, co
   Send(line, path, request);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReplyBytes);
+  const Uptime sent = runtime_.Now();
   // A reply may take any time, so long as it flows.
   while (!parser.is_done()) {
+    const bool first = !parser.got_some();
     const Result<> read =
         co_await io::WithTimeout(runtime_, silence, line.socket->ReadSome(parser));
     if (!read) co_return Fail(ErrorKind::kUnknown, "{}", read.error().message);
     last_heard_[line.endpoint] = runtime_.Now();
+    if (first) NoteAnswer(runtime_.Now() - sent);
   }
   if (const Guard* const guard = std::exchange(line.guard, nullptr)) {
     if (const auto ends = guard->certificate_ends()) certificates_end_[line.endpoint] = *ends;

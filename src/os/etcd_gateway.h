@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "io/network.h"
 #include "io/runtime.h"
 
 namespace neap::os {
@@ -35,6 +36,11 @@ class EtcdGateway {
  public:
   using Json = nlohmann::json;
 
+  // The guard is the stream's own, and null without TLS.
+  using Connect =
+      std::function<std::pair<std::unique_ptr<io::Stream>, const Guard*>(const Endpoint&)>;
+
+  EtcdGateway(io::Runtime& runtime, Connect connect, std::vector<Endpoint> endpoints);
   EtcdGateway(io::Runtime& runtime, Network& network, std::vector<Endpoint> endpoints);
   ~EtcdGateway();
 
@@ -69,12 +75,21 @@ class EtcdGateway {
   [[nodiscard]] std::size_t replacements() const { return replacements_; }
   [[nodiscard]] bool frozen() const { return !replaced_.empty(); }
 
+  // Whether its recent answers were so late that it should be asked less often.
+  [[nodiscard]] bool slow() const;
+
  private:
   struct Line {
     std::unique_ptr<HttpSocket> socket;
     std::size_t endpoint = 0;
     const Guard* guard = nullptr;
   };
+
+  // `usual`, or longer while answers are slow. Silence means less then, and each check would make
+  // etcd slower still.
+  [[nodiscard]] Duration Stretched(Duration usual) const;
+  [[nodiscard]] Duration slowest() const;
+  void NoteAnswer(Duration took);
 
   Line Open(std::size_t endpoint);
   Task<Error> ReadStream(Line& line, Duration silence,
@@ -99,7 +114,7 @@ class EtcdGateway {
   void Abandon(std::size_t endpoint);
 
   io::Runtime& runtime_;
-  Network& network_;
+  Connect connect_;
   const std::vector<Endpoint> endpoints_;
   std::size_t current_;     // The member to dial.
   std::vector<Line> idle_;  // The last to have answered is last, and is used first.
@@ -108,6 +123,8 @@ class EtcdGateway {
   Signal lines_changed_;
   Signal check_streams_;
   std::map<std::size_t, Uptime> last_heard_;  // By endpoint.
+  Duration slowest_{};                        // Of recent answers, from any member.
+  Uptime last_answer_{};
   std::map<std::size_t, Instant> certificates_end_;
 
   std::string cluster_;

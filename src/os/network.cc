@@ -108,6 +108,7 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 }
 
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
+  if (audience == io::Audience::kMembers) ++dials_.to_nodes;
   return Connection::Dial(shared_, address, audience,
                           keyring_.MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
 }
@@ -125,6 +126,7 @@ Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
 }
 
 Network::Dialled Network::DialServer(const Address& address, bool tls) {
+  ++dials_.to_servers;
   constexpr auto kMember = io::Audience::kMembers;
   auto guard = tls ? keyring_.MakeGuard(true, kMember, Side::kDialer) : nullptr;
   const Guard* const own = guard.get();

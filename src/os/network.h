@@ -34,6 +34,13 @@ class Network final : public io::Network {
   };
   Dialled DialServer(const Address& address, bool tls);
 
+  // Connections that it has begun. Each may cost both ends a handshake.
+  struct Dials {
+    std::uint64_t to_nodes = 0;
+    std::uint64_t to_servers = 0;
+  };
+  [[nodiscard]] const Dials& dials() const { return dials_; }
+
  private:
   class Listener;
 
@@ -41,6 +48,7 @@ class Network final : public io::Network {
 
   const Access access_;
   Keyring keyring_;
+  Dials dials_;
   Connection::Shared shared_;
 };
 

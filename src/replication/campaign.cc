@@ -196,6 +196,8 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
     co_return false;
   }
   Result<> stood = MayStand(record(), votes, context_.self, runtime.Now() - unled_since);
+  if (stood && runtime.Now() - unled_since < kCrowdedHeadStart && LeavesItToPreferred(votes))
+    co_return true;
   const bool defers = !stood && !led && Outranked(record(), votes, context_.self);
   if (stood) stood = CheckTakesPart();
   if (stood && Claimed() && !record().accept_loss_on) {
@@ -208,6 +210,17 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
   if (stood) stood = co_await Stand(std::move(votes));
   if (!stood) obstacle_ = std::move(stood.error().message);
   co_return defers;
+}
+
+// After a restart or a creation, a preferred primary that is there is most likely queueing for the
+// catalog, with all the others. To stand would add two changes to that queue: its own, and the
+// handover.
+bool Replica::LeavesItToPreferred(const Votes& votes) {
+  const NodeName& preferred = record().wanted.front();
+  const bool beginning = store_.standing() == Standing::kRestarted || record().config.epoch == 0;
+  if (!beginning || asked_ || record().accept_loss_on || preferred == context_.self) return false;
+  return votes.contains(preferred) ? Outranked(record(), votes, context_.self)
+                                   : context_.links.To(preferred)->channel() != nullptr;
 }
 
 Task<Votes> Replica::Canvass(const NodeName& skipped) {

@@ -97,6 +97,7 @@ class Replica final : Session::Watcher {
   Task<Semaphore::Permit> OnceAsked();
   Task<> Claim();
   Task<bool> Contest(Uptime& unled_since);
+  [[nodiscard]] bool LeavesItToPreferred(const Votes& votes);
   Task<Votes> Canvass(const NodeName& skipped);
   Task<Result<>> Stand(Votes votes);
   Task<> Vet();

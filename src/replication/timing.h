@@ -81,6 +81,8 @@ inline constexpr Duration kPollLimit = 500ms;
 inline constexpr Duration kDeference = 5 * kTick;
 // It gets this head start. It may never win, if it cannot reach the catalog.
 inline constexpr Duration kHeadStart = 1s;
+// Or this, when a whole fleet may be electing and no client is waiting.
+inline constexpr Duration kCrowdedHeadStart = 10s;
 // A replica that reaches nobody is probably the one cut off. The others should evict it first.
 inline constexpr Duration kAlone = 10s;
 static_assert(kPollLimit < kSilence && kFirstWait < kDeference && kDeference < kHeadStart);

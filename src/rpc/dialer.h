@@ -1,5 +1,8 @@
 // rpc/dialer.h: one channel to each peer, dialled when needed and dropped when dead or idle.
 //
+// A call that goes unanswered buys no handshake while the peer's machine takes what is sent, since
+// a new connection would only reach the same slow process.
+//
 // Calls to one peer share a stream, so keep bulk transfers on a dialer of their own.
 #pragma once
 
@@ -40,10 +43,10 @@ class Dialer {
       co_return co_await channel->Call(message, limit);
     }
     const std::uint64_t received_before = channel->received_bytes();
+    const io::Stream::Packets packets_before = channel->packets();
     auto reply = co_await channel->Call(message, deadline - runtime_.Now());
     if (reply || channel->received_bytes() > received_before) co_return reply;
-    // Silence may be a connection that died without a word. Let later calls try a new one.
-    Forget(peer, *channel);
+    OnSilence(peer, *channel, packets_before);
     if (!reused || !channel->closed()) co_return reply;
     // The peer's machine may have restarted since the last call, which only this one showed.
     const auto again = co_await Reach(peer, deadline - runtime_.Now());
@@ -57,12 +60,16 @@ class Dialer {
     return Call(Peer{std::move(address)}, std::move(message), limit);
   }
 
-  // Whether the peer has been heard over a channel that is still open.
+  // Whether the peer has been heard over a channel that is still open, and has not fallen silent.
   [[nodiscard]] bool IsOpen(const Peer& peer) const;
 
  private:
+  // One that has fallen silent is treated as if it had been dialled at that moment.
   struct Line {
+    [[nodiscard]] bool heard() const { return channel && channel->received_bytes() > silent_at; }
+
     std::shared_ptr<Channel> channel;
+    std::uint64_t silent_at = 0;  // The bytes that it had received when it fell silent.
     Uptime dialled{};
     Uptime first_dialled{};  // Since the peer last answered.
     bool used = true;        // Since the last sweep.
@@ -74,7 +81,7 @@ class Dialer {
   };
 
   Task<Result<Way>> Reach(const Peer& peer, Duration limit);
-  void Forget(const Peer& peer, const Channel& channel);
+  void OnSilence(const Peer& peer, const Channel& channel, io::Stream::Packets before);
   void Sweep();
 
   io::Runtime& runtime_;

@@ -115,5 +115,24 @@ TEST_F(FleetSize, AHostThatIsSlowOrIsLostOnlyToItsLookoutsStillAnswers) {
   });
 }
 
+// Bug 17.60.
+TEST_F(FleetSize, ACommandThatIsSlowToShakeHandsFindsEveryHostUp) {
+  desk.network().conditions().handshake_cost = 30ms;
+  Time([&](Cluster& session) {
+    const Survey survey = world.Run(SurveyFleet(session));
+    const auto up = [](const HostView& host) { return host.report.has_value(); };
+    EXPECT_EQ(std::ranges::count_if(survey.hosts, up), hosts);
+  });
+  EXPECT_EQ(desk.network().dials(), hosts + 1);
+}
+
+TEST_F(FleetSize, ACommandAsksOneLookoutAboutASlowHost) {
+  fleet.machine(10).network().conditions().latency = {400ms, 450ms};
+  Time([&](Cluster& session) {
+    EXPECT_TRUE(world.Run(session.Call("host-10", host::DescribeHost{})));
+  });
+  EXPECT_EQ(desk.network().dials(), 2);
+}
+
 }  // namespace
 }  // namespace neap::admin

@@ -98,6 +98,27 @@ TEST_F(ManyDatabasesTest, ARestartOf24000TakesUnderTwentySeconds) {
   EXPECT_LE(RestartAll(24'000), 20s);
 }
 
+// Bug 17.64. One host's member of etcd is so slow that its followers would usually give up on it.
+TEST_F(ManyDatabasesTest, ARestartElectsEachOnceThoughEtcdIsSlow) {
+  StandFor(kDatabases);
+  for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+  cluster.machine(0).consensus().conditions().latency = {300ms, 400ms};
+  for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+  world.RunFor(30s);
+  std::uint64_t elections = 0;
+  for (std::size_t host = 0; host < 3; ++host)
+    elections += cluster.Report(host).replication.elections;
+  EXPECT_EQ(elections, kDatabases);
+}
+
+TEST_F(ManyDatabasesTest, ButAClientDoesNotWaitForAHostThatHasLostEtcd) {
+  StandFor(kDatabases);
+  for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+  cluster.machine(0).consensus().conditions().reachable = false;
+  for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+  EXPECT_LT(UntilAllTakeAWrite(), replication::kCrowdedHeadStart);
+}
+
 TEST_F(ManyDatabasesTest, SoShouldOneOf240000) {
   const Duration pause = RestartAll(240'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(pause, 20s) << "bug 8.20", "bug 8.20");

@@ -219,6 +219,42 @@ TEST_F(RpcTest, TheDialerGivesUpOnASilentConnection) {
   EXPECT_EQ(Call({"z"}), "z");
 }
 
+// Bug 17.61.
+TEST_F(RpcTest, ASlowPeerIsNotDialledAgain) {
+  ASSERT_TRUE(Call({"x"}));
+  for (int spell = 0; spell < 5; ++spell) {
+    b.runtime().Work(2500ms);
+    EXPECT_EQ(Call({"sent"}).error().kind, ErrorKind::kUnknown);
+    EXPECT_FALSE(dialer.IsOpen({"b"}));
+    EXPECT_EQ(Call({"held back"}).error().kind, ErrorKind::kUnavailable);
+    EXPECT_EQ(Call({"y"}), "y");
+  }
+  EXPECT_THAT(service.heard, testing::Not(testing::Contains("held back")));
+  EXPECT_EQ(a.network().dials(), 1);
+}
+
+TEST_F(RpcTest, NorDoesOneSlowAnswerHoldUpTheNextCall) {
+  EXPECT_FALSE(Call({"slow", 1h}));
+  EXPECT_EQ(Call({"y"}), "y");
+  EXPECT_EQ(a.network().dials(), 1);
+}
+
+TEST_F(RpcTest, AConnectionThatStaysSilentIsReplacedInTheEnd) {
+  ASSERT_TRUE(Call({"x"}));
+  b.runtime().Pause();
+  for (Duration waited{}; waited < kDialPatience + 3s; waited += 1s) EXPECT_FALSE(Call({"y"}));
+  EXPECT_EQ(a.network().dials(), 2);
+}
+
+TEST_F(RpcTest, APeerThatFrozeAndThenRestartedAnswersTheNextCall) {
+  ASSERT_TRUE(Call({"x"}));
+  b.runtime().Pause();
+  EXPECT_FALSE(Call({"y"}));
+  b.LosePower();
+  b.Start<Service>(b);
+  EXPECT_EQ(Call({"z"}), "z");
+}
+
 TEST_F(RpcTest, ANodeOfAnotherNameTakesNoMessage) {
   service.handlers.AnswerAs("new");
   const auto channel = Channel::Dial(a.runtime(), a.network(), {"b", "old"}, nullptr);

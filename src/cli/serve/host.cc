@@ -137,7 +137,8 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
 class HostService final : public Service {
  public:
   HostService(os::Environment& environment, Disks disks, host::Options options)
-      : disks_(std::move(disks)),
+      : network_(environment.network()),
+        disks_(std::move(disks)),
         host_(environment.runtime(), disks_.folders, environment.network(), environment.consensus(),
               std::move(options)) {}
 
@@ -158,7 +159,8 @@ class HostService final : public Service {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
     co_return HostMetrics(host_.Report(), census, host_.desk_counters(), host_.busiest(),
-                          host_.replicas().context().directory.settings(), catalog_reachable_);
+                          host_.replicas().context().directory.settings(), catalog_reachable_,
+                          network_.dials());
   }
 
  private:
@@ -171,6 +173,7 @@ class HostService final : public Service {
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
   }
 
+  const os::Network& network_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};

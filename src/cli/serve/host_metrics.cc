@@ -162,10 +162,13 @@ void AddReplication(Metrics& metrics, const replication::Counters& counters) {
 std::string HostMetrics(const host::HostReport& report, const host::Census& census,
                         const redis::DeskCounters& desks,
                         const host::UsageRecorder::Busiest& busiest,
-                        const catalog::ClusterSettings& settings, bool catalog_reachable) {
+                        const catalog::ClusterSettings& settings, bool catalog_reachable,
+                        const os::Network::Dials& dials) {
   Metrics metrics("neap_host_");
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
+  metrics.Count("etcd_dials", "Connections that it began to etcd.", dials.to_servers);
+  metrics.Count("peer_dials", "Connections that it began to hosts and workers.", dials.to_nodes);
   AddCensus(metrics, census);
   AddArchive(metrics, report.archive);
   AddDesks(metrics, desks);

@@ -5,6 +5,7 @@
 
 #include "host/reports/figures.h"
 #include "host/reports/usage_recorder.h"
+#include "os/network.h"
 
 namespace neap::cli {
 
@@ -12,6 +13,6 @@ namespace neap::cli {
                                       const redis::DeskCounters& desks,
                                       const host::UsageRecorder::Busiest& busiest,
                                       const catalog::ClusterSettings& settings,
-                                      bool catalog_reachable);
+                                      bool catalog_reachable, const os::Network::Dials& dials);
 
 }  // namespace neap::cli

@@ -47,6 +47,9 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void Crash(bool power_lost);
   // Nothing more gets through, and after `delay` the owner is told.
   void Break(Duration delay, std::string why);
+  // It receives nothing until its machine has done this many steps of the handshake, from when the
+  // first bytes came.
+  void OweSteps(int steps) { steps_owed_ = steps; }
   // Looks at the next arrival when it is due, unless that is in hand.
   void Expect();
 
@@ -78,6 +81,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   const Annex* annex_ = nullptr;
   io::Stream::Receiver* receiver_ = nullptr;
   io::Stream::Packets packets_;
+  int steps_owed_ = 0;
   bool paused_ = false;
   bool closed_ = false;
   bool broken_ = false;
@@ -149,6 +153,8 @@ void Network::Socket::Join(const Fabric::Port& port) {
   peer_->peer_ = shared_from_this();
   peer_->sender_ = &home_;
   sender_ = port.machine;
+  if (port.audience == io::Audience::kMembers && port.machine->conditions_.handshake_cost > 0us)
+    peer_->OweSteps(2);
   peer_->Later(Lag(), [listener = port.accept](Socket& accepted) {
     auto stream = std::make_unique<Stream>(accepted.home_.runtime_, accepted.shared_from_this());
     if (const auto accept = listener.lock()) (*accept)(std::move(stream));
@@ -293,6 +299,13 @@ void Network::Socket::Receive() {
     ended_ = true;
     return std::exchange(receiver_, nullptr)->OnClosed(why);
   }
+  if (steps_owed_ > 0) {
+    expecting_ = true;
+    return home_.ShakeHands([self = shared_from_this()] {
+      --self->steps_owed_;
+      self->Receive();
+    });
+  }
   const Bytes bytes = TakeArrived();
   if (peer_) peer_->NoteProgress();
   Expect();
@@ -346,13 +359,34 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
   powered_ = true;
+  ++dials_;
   std::shared_ptr<Socket> socket = NewSocket();
   Timeline& timeline = runtime_.timeline();
-  runtime_.After(conditions_.latency.Draw(timeline.random()),
-                 [=, deadline = timeline.now() + kGiveUpAfter] {
-                   socket->Connect(address, audience, deadline);
-                 });
+  auto connect = [=, deadline = timeline.now() + kGiveUpAfter] {
+    socket->Connect(address, audience, deadline);
+  };
+  if (audience == io::Audience::kMembers && conditions_.handshake_cost > 0us) {
+    socket->OweSteps(1);
+    ShakeHands(std::move(connect));
+  } else {
+    runtime_.After(conditions_.latency.Draw(timeline.random()), std::move(connect));
+  }
   return std::make_unique<Stream>(runtime_, std::move(socket));
+}
+
+void Network::ShakeHands(std::function<void()> done) {
+  steps_.push_back(std::move(done));
+  if (steps_.size() == 1) runtime_.Schedule(0us, [this] { TakeStep(); });
+}
+
+void Network::TakeStep() {
+  runtime_.Work(conditions_.handshake_cost / 2);
+  runtime_.Schedule(0us, [this] {
+    const std::function<void()> done = std::move(steps_.front());
+    steps_.pop_front();
+    if (!steps_.empty()) runtime_.Schedule(0us, [this] { TakeStep(); });
+    done();
+  });
 }
 
 std::shared_ptr<Network::Socket> Network::NewSocket() {
@@ -406,6 +440,7 @@ void Network::OrphanConnections(double chance) { BreakConnections(chance, false,
 void Network::CloseAll(bool power_lost) {
   for (const auto& socket : Sockets()) socket->Crash(power_lost);
   sockets_.clear();
+  steps_.clear();
   if (power_lost) powered_ = false;
 }
 

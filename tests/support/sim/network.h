@@ -1,6 +1,7 @@
 // sim/network.h: streams between machines, which are slow, cut one way, reset or silently dead.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -37,6 +38,7 @@ class Network final : public io::Network {
     double loss_chance = 0;          // That what it sends is lost, and holds up its connection.
     double inbound_loss_chance = 0;  // Likewise for what is sent to it.
     double narrow_bytes_per_s = 0;   // If set, the most that each connection carries, either way.
+    Duration handshake_cost{};       // Of this machine's loop, for each connection with a member.
   };
 
   // Bytes in flight beyond this count as unsent.
@@ -55,6 +57,7 @@ class Network final : public io::Network {
 
   [[nodiscard]] const std::vector<Annex*>& annexes() const { return annexes_; }
   [[nodiscard]] Conditions& conditions() { return conditions_; }
+  [[nodiscard]] std::uint64_t dials() const { return dials_; }
 
   // Holds up what this machine sends to `to`, and new connections between them in both directions.
   void Cut(const Network& to) { cut_to_.insert(&to); }
@@ -83,6 +86,9 @@ class Network final : public io::Network {
   [[nodiscard]] bool Reaches(const Network& to) const {
     return to.powered_ && !cut_to_.contains(&to);
   }
+  // Handshakes wait in line, and each turn of the loop does one step: half of the cost.
+  void ShakeHands(std::function<void()> done);
+  void TakeStep();
   std::shared_ptr<Socket> NewSocket();
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
   void BreakConnections(double chance, bool heard_here, bool heard_there,
@@ -92,6 +98,8 @@ class Network final : public io::Network {
   Fabric& fabric_;
   Conditions conditions_;
   bool powered_ = true;
+  std::uint64_t dials_ = 0;
+  std::deque<std::function<void()>> steps_;
   std::set<const Network*> cut_to_;
   std::set<const Network*> barred_from_;
   std::vector<std::weak_ptr<Socket>> sockets_;
