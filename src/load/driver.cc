@@ -109,6 +109,7 @@ Task<Result<>> Driver::Insist(Connection& connection, std::function<void()> send
 
 Task<> Driver::Run(Traffic traffic) {
   end_ = context_.runtime.Now() + traffic.duration;
+  rate_ = traffic.rate;
   return traffic.rate > 0 ? RunOpen(traffic) : RunClosed(traffic);
 }
 
@@ -139,7 +140,7 @@ Task<> Driver::RunOpen(Traffic traffic) {
   }
 
   const Uptime start = runtime.Now();
-  const auto gap_s = [&] { return -std::log1p(-random_.Fraction()) / (traffic.rate * share); };
+  const auto gap_s = [&] { return -std::log1p(-random_.Fraction()) / (rate_ * share); };
   for (double at_s = gap_s(); at_s < ToSeconds(end_ - start); at_s += gap_s()) {
     const Uptime due = start + Scale(1s, at_s);
     if (due > runtime.Now()) co_await io::Sleep(runtime, due - runtime.Now());

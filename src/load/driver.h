@@ -41,6 +41,8 @@ class Driver {
 
   // Reads and overwrites keys, by default a few of them very often.
   Task<> Run(Traffic traffic);
+  // For a Run that was given a rate.
+  void SetRate(double rate) { rate_ = rate; }
   // Makes Run send nothing more. It returns once what was sent has been answered.
   void Stop() { end_ = context_.runtime.Now(); }
 
@@ -61,6 +63,7 @@ class Driver {
   Context context_;
   Random random_;
   Uptime end_{};
+  double rate_ = 0;
   std::deque<Connection> connections_;
 };
 

@@ -10,6 +10,7 @@ CONFIGS is the machine's folder from `neap init`.
 
 import argparse
 import contextlib
+import functools
 import ipaddress
 import json
 import os
@@ -26,6 +27,7 @@ from tools.bench.cluster import cpu_seconds
 from tools.local_cluster import is_running, wait_until
 
 ROLES = ["etcd", "host", "worker"]
+SILENCE = (OSError, HTTPException)
 METRICS = {"neap_host_archive_requests_total": "archive_requests",
            "neap_host_elections_total": "elections",
            "grpc_server_msg_received_total": "requests",
@@ -85,17 +87,33 @@ def is_loopback(machine: str) -> bool:
         return machine == "localhost"
 
 
-def read_metrics(config: Path, tls: ssl.SSLContext) -> dict[str, float]:
+@functools.cache
+def tls_of(credentials: Path) -> ssl.SSLContext:
+    tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    return tls
+
+
+def fetch(config: Path, path: str) -> str:
+    """From the node that has those settings. Raises one of SILENCE unless it says OK."""
     settings = tomllib.loads(config.read_text())
     address = settings.get("http") or settings["client"]
     plain = "http" in settings and is_loopback(address.rpartition(":")[0])
+    with contextlib.closing(HTTPConnection(address, timeout=5) if plain else HTTPSConnection(
+            address, timeout=5, context=tls_of(config.with_name("credentials")))) as connection:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        if response.status != 200:
+            raise HTTPException(response.reason)
+        return response.read().decode()
+
+
+def read_metrics(config: Path, names: Mapping[str, str]) -> dict[str, float]:
+    """The sum of each metric's series, under the name that it is given."""
     sums: dict[str, float] = {}
-    with contextlib.closing(HTTPConnection(address, timeout=5) if plain
-                            else HTTPSConnection(address, timeout=5, context=tls)) as connection:
-        connection.request("GET", "/metrics")
-        for line in connection.getresponse().read().decode().splitlines():
-            if name := METRICS.get(line.partition(" ")[0].partition("{")[0]):
-                sums[name] = sums.get(name, 0) + float(line.split()[-1])
+    for line in fetch(config, "/metrics").splitlines():
+        if name := names.get(line.partition(" ")[0].partition("{")[0]):
+            sums[name] = sums.get(name, 0) + float(line.split()[-1])
     return sums
 
 
@@ -109,9 +127,6 @@ def count_sockets(pid: int) -> int:
 
 def count(configs: Path, pids: Mapping[str, int]) -> dict[str, dict[str, float]]:
     """What each running node holds, and has done since it started."""
-    credentials = configs / "credentials"
-    tls = ssl.create_default_context(cafile=credentials / "ca.pem")
-    tls.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
     nodes: dict[str, dict[str, float]] = {}
     for name, pid in pids.items():
         if not is_running(pid):
@@ -119,8 +134,8 @@ def count(configs: Path, pids: Mapping[str, int]) -> dict[str, dict[str, float]]
         heap_kib = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
         nodes[name] = {"pid": pid, "cpu_s": cpu_seconds(pid), "heap_mib": int(heap_kib) / 1024,
                        "sockets": count_sockets(pid)}
-        with contextlib.suppress(OSError, HTTPException):  # It may still be starting.
-            nodes[name] |= read_metrics(configs / f"{name}.toml", tls)
+        with contextlib.suppress(*SILENCE):  # It may still be starting.
+            nodes[name] |= read_metrics(configs / f"{name}.toml", METRICS)
     return nodes
 
 

@@ -30,7 +30,10 @@ struct Options {
   std::size_t parts = 1;
   std::size_t at_once = 64;
   Duration limit = 10min;
-  double rate = 1000;
+  std::vector<double> rates{1000};
+  std::vector<double> rates_last_s;  // For all but the last.
+  double write_share = 0.5;
+  bool fill = false;
   std::string folder;
 };
 
@@ -41,17 +44,19 @@ struct Share {
   std::vector<load::Stripe> stripes;
 };
 
+// With further connections, a large tenant's are spread over the machines too.
 Result<Share> OpenShare(const Options& options) {
   NEAP_LET(const cli::ClusterFile cluster, cli::ReadClusterFile(options.cluster));
-  Share share{.target = {.password = options.password, .sentinel = true},
-              .stripes = load::Stripes(options.shape)};
+  Share share{.target = {.password = options.password, .sentinel = true}};
   NEAP_LET(share.environment, os::Environment::Open(cluster.access));
   for (const cli::ClusterFile::Node& node : cluster.nodes) {
     if (node.role == "host") share.target.addresses.push_back(node.client);
   }
-  std::erase_if(share.stripes, [&](const load::Stripe& stripe) {
-    return stripe.tenant % options.parts != options.part;
-  });
+  std::size_t index = 0;
+  for (const load::Stripe& stripe : load::Stripes(options.shape)) {
+    const std::size_t turn = options.shape.connections > 0 ? index++ : stripe.tenant;
+    if (turn % options.parts == options.part) share.stripes.push_back(stripe);
+  }
   return share;
 }
 
@@ -73,18 +78,23 @@ Result<> MakeRound(const Options& options) {
   return {};
 }
 
+Json HistogramOf(const load::Latencies& latencies) {
+  Json histogram = Json::array();
+  for (const auto& [latency, count] : latencies.Histogram())
+    histogram.push_back({latency / 1us, count});
+  return histogram;
+}
+
 // Returns how many answers were wrong.
 std::uint64_t PrintWindow(Instant end, load::Tally tally) {
   const auto ms = [](Duration latency) { return ToSeconds(latency) * 1000; };
-  Json histogram = Json::array();
-  for (const auto& [latency, count] : tally.writes.Histogram())
-    histogram.push_back({latency / 1us, count});
   Print({{"time", ToUnixSeconds(end)},
          {"reads", tally.reads.count()},
          {"writes", tally.writes.count()},
          {"write_p50_ms", ms(tally.writes.Percentile(0.5))},
          {"write_p99_ms", ms(tally.writes.Percentile(0.99))},
-         {"write_us", histogram},
+         {"read_us", HistogramOf(tally.reads)},
+         {"write_us", HistogramOf(tally.writes)},
          {"failed", tally.failed},
          {"wrong", tally.wrong},
          {"first_failed", tally.first_failed},
@@ -92,10 +102,20 @@ std::uint64_t PrintWindow(Instant end, load::Tally tally) {
   return tally.wrong;
 }
 
-Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, double rate) {
+Task<> ChangeRates(io::Runtime& runtime, load::Driver& driver, const Options& options, Uptime due) {
+  for (std::size_t next = 1; next < options.rates.size(); ++next) {
+    due += Scale(1s, options.rates_last_s[next - 1]);
+    co_await io::Sleep(runtime, due - runtime.Now());
+    driver.SetRate(options.rates[next]);
+  }
+}
+
+Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, const Options& options) {
   const os::StopSignals stop(runtime);
+  const Uptime started = runtime.Now();
   NEAP_CO_TRY(co_await driver.Connect());
-  std::uint64_t wrong = 0;
+  if (options.fill) NEAP_CO_TRY(co_await driver.Fill());
+  std::uint64_t wrong = driver.TakeTally().wrong;
   // One run, so that a tenant that is stuck holds up no other's load.
   const auto report = [&]() -> Task<> {
     while (!stop.received()) {
@@ -106,7 +126,10 @@ Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, double rate) {
   };
   Scope reporting;
   reporting.Spawn(report());
-  co_await driver.Run({.duration = std::chrono::years(1), .rate = rate});
+  reporting.Spawn(ChangeRates(runtime, driver, options, started));
+  co_await driver.Run({.duration = std::chrono::years(1),
+                       .write_share = options.write_share,
+                       .rate = options.rates.front()});
   NEAP_CO_TRY(co_await driver.ReadBack());
   wrong += PrintWindow(runtime.WallTime(), driver.TakeTally());
   if (wrong > 0) co_return Fail(ErrorKind::kDamaged, "{} answers were wrong", wrong);
@@ -114,12 +137,14 @@ Task<Result<>> Drive(os::Runtime& runtime, load::Driver& driver, double rate) {
 }
 
 Result<> RunTraffic(const Options& options) {
+  if (options.rates.size() != options.rates_last_s.size() + 1)
+    return Fail(ErrorKind::kInvalid, "give --for a time for each --rate but the last");
   NEAP_LET(Share share, OpenShare(options));
   for (load::Stripe& stripe : share.stripes) stripe.first_key += kFirstLiveKey;
   os::Runtime& runtime = share.environment->runtime();
   load::Driver driver(runtime, share.environment->network(), share.target, options.shape,
                       share.stripes);
-  return runtime.Run(Drive(runtime, driver, options.rate));
+  return runtime.Run(Drive(runtime, driver, options));
 }
 
 Result<> SearchFolder(const Options& options) {
@@ -175,8 +200,15 @@ int Main(int argc, char** argv) {
   cli::AddOperation(app, "flush", "Have each primary move its writes into files", FlushAll);
   auto traffic =
       AddClientStep(app, "traffic", "Read and write until SIGTERM; check all", RunTraffic);
-  traffic.command.add_option("--rate", traffic.options.rate,
-                             "A second, over all shares; 0 is flat out");
+  traffic.command.add_option("--rate", traffic.options.rates,
+                             "A second, over all shares; 0 is flat out. Or several, by turns");
+  traffic.command.add_option("--for", traffic.options.rates_last_s,
+                             "The seconds that each rate but the last goes on, from the start");
+  traffic.command.add_option("--write-share", traffic.options.write_share)
+      ->check(CLI::Range(0., 1.));
+  traffic.command.add_option("--connections", traffic.options.shape.connections,
+                             "Over all shares. Those past one for each family go to large tenants");
+  traffic.command.add_flag("--fill", traffic.options.fill, "First write each of its keys");
   auto search = AddStep(app, "search", "Look for the marked values on disk", SearchFolder);
   search.command.add_option("FOLDER", search.options.folder)->required();
   CLI11_PARSE(app, argc, argv);
