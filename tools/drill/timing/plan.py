@@ -24,18 +24,18 @@ class Plan:
     interval_s: int = 120
     tenants: int = 24000
     first_creations: int = 2000  # These are timed by themselves.
-    size_mib: int = 40960  # Of values that are written once.
-    live_mib: int = 2048  # Of those that the traffic reads and writes.
+    size_mib: int = 16384  # Of values that are written once.
+    live_mib: int = 1024  # Of those that the traffic reads and writes.
     skew: float = 0.8
     connections: int = 30000
     processes: int = 6  # On each client.
     connect_s: int = 30  # For the traffic to connect and write its keys.
-    rate: int = 240_000  # Requests a second, for just over an interval, and after the others.
-    rates: list[int] = field(default_factory=lambda: [480_000, 960_000, 1_440_000, 1_920_000,
-                                                      2_880_000, 3_840_000])
+    rate: int = 120_000  # Requests a second, for just over an interval, and after the others.
+    rates: list[int] = field(default_factory=lambda: [240_000, 480_000, 960_000, 1_920_000,
+                                                      3_840_000])
     rate_s: int = 15
     outage_s: int = 40
-    limit_s: int = 120  # For any one step that waits.
+    limit_s: int = 150  # For any one step that waits.
 
     @property
     def machines(self) -> list[str]:
@@ -61,7 +61,7 @@ def prepare(file: Path, site: Path) -> None:
                     "--memory", plan.memory, "--cache", plan.memory],
                    check=True, stdout=subprocess.DEVNULL)
     for machine in plan.servers:
-        for config in (site / "machines" / machine).glob("*.toml"):
+        for config in (site / "machines" / machine).glob("[hw]*.toml"):  # Hosts and workers.
             settings = config.read_text()
             if not is_loopback(machine):  # So that the sampler costs no handshakes.
                 settings = re.sub(r"(?m)^(http = .)[^:]+", r"\g<1>127.0.0.1", settings)
