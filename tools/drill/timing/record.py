@@ -89,7 +89,7 @@ class Run:
 
 
 def span_of(step: str, machines: list[Machine]) -> Span:
-    facts = [machine.steps[step] for machine in machines]
+    facts = [machine.steps[step] for machine in machines if step in machine.steps]
     return min(each["began"] for each in facts), max(each["ended"] for each in facts)
 
 

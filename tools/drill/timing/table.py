@@ -4,7 +4,8 @@
 """
 
 import argparse
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,6 +14,7 @@ from tools.drill.timing.limits import Bounds, Limits
 from tools.drill.timing.plan import read_plan
 from tools.drill.timing.record import Machine, Run, Span, latency_ms, percentile, span_of
 from tools.drill.timing.sampler import STATES
+from tools.drill.timing.steps import ORDER
 
 WINDOW_S = 5  # Of neap-fleet's traffic.
 USES = ("compute", "sending", "others", "disk", "kernel", "sampler")
@@ -33,7 +35,8 @@ class Phase:
     @property
     def body(self) -> Span:
         """Until 90% of the machines had finished."""
-        return (self.span[0], self.span[0] + self.after(0.9)) if self.finished else self.span
+        most = percentile(self.finished.values(), 0.9) if self.finished else math.inf
+        return self.span[0], min(most, self.span[1])
 
 
 def find_phases(run: Run) -> list[Phase]:
@@ -41,7 +44,8 @@ def find_phases(run: Run) -> list[Phase]:
 
     def waited(name: str, step: str, work: str, bounds: Bounds) -> Phase:
         return Phase(name, span_of(step, run.etcd + run.servers), work, bounds,
-                     {server: server.steps[step]["ended"] for server in run.servers})
+                     {server: math.inf if "failed" in server.steps[step]
+                      else server.steps[step]["ended"] for server in run.servers})
 
     def watched(name: str, span: Span, metric: str, bounds: Bounds, work: str = "") -> Phase:
         """A machine has finished when its hosts' metric stops changing."""
@@ -59,12 +63,17 @@ def find_phases(run: Run) -> list[Phase]:
         phases.append(Phase(f"serve {rate / 1000:,g}k/s", (began + WINDOW_S, began + seconds),
                             "commands_total", rate=rate))
         began += seconds
-    restart = waited("restart", "restart", "elections_total", limits.restart())
-    catching_up = restart.span[0], span_of("catch_up", run.servers)[1]
-    return [*phases, restart,
-            watched("catch up", catching_up, "catch_up_bytes", limits.catch_up(),
-                    "job_input_bytes_total"),
-            waited("restart, no clients", "restart_idle", "elections_total", limits.restart()),
+    for name, step in (("restart", "restart"), ("restart, no clients", "restart_idle")):
+        phases.append(waited(name, step, "elections_total", limits.restart()))
+    # It is that of the first restart after which all served, and ends with its last server.
+    for restart, ended in ((phases[-2], phases[-1].span[0]),
+                           (phases[-1], span_of("verify", run.clients)[1])):
+        if math.isfinite(restart.after(1)):
+            phases.append(watched("catch up", (restart.span[0], ended), "catch_up_bytes",
+                                  limits.catch_up(), "job_input_bytes_total"))
+            phases[-1].span = restart.span[0], restart.span[0] + phases[-1].after(1)
+            break
+    return [*phases,
             watched("read back", span_of("verify", run.clients), "commands_total", limits.verify())]
 
 
@@ -96,8 +105,10 @@ def total(machines: list[Machine], metric: str, span: Span) -> float:
 def times(phase: Phase) -> list[object]:
     why, limit = max(phase.bounds.items(), key=lambda bound: bound[1])
     took = phase.span[1] - phase.span[0]
-    return [phase.name, f"{took:.1f}", f"{limit:.2f}", f"{took / limit:.0f}",
-            *(f"{phase.after(share):.1f}" for share in (0.5, 0.9, 1)), why]
+    over = "" if math.isfinite(phase.after(1)) else "over "
+    return [phase.name, f"{over}{took:.1f}", f"{limit:.2f}", f"{over}{took / limit:.0f}",
+            *(f"{seconds:.1f}" if math.isfinite(seconds) else "never"
+              for seconds in map(phase.after, (0.5, 0.9, 1))), why]
 
 
 def requests(run: Run, phase: Phase) -> list[object]:
@@ -132,16 +143,17 @@ def waits(run: Run, phase: Phase) -> list[object]:
         sums["running"] / host_s, max(loops, default=0), sums["queued"] / host_s, syncing / host_s,
         sum(unled) / max(len(unled), 1))),
         f"{1000 * syncing / max(total(run.servers, 'fsync_duration_seconds_count', span), 1):.1f}",
-        *(f"{max(busy([machine], span) for machine in machines):.0f}"
-          for machines in (run.servers, run.etcd, run.clients))]
+        *(f"{max(shares):.0f}" if shares else "" for shares in (
+            [busy([machine], span) for machine in machines if machine.spent(span)]
+            for machines in (run.servers, run.etcd, run.clients)))]
 
 
 def last_ones(run: Run, phase: Phase) -> list[object]:
     """Those that finished last or, where all take as long, were the busiest."""
     span = phase.span[0], phase.span[1] + 1
     work = {server: server.rise(phase.work, span) for server in run.servers}
-    order = phase.finished or {server: busy([server], span) for server in run.servers}
-    last = sorted(order, key=lambda server: -order[server])[:3]
+    last = sorted(run.servers, reverse=True,
+                  key=lambda server: (phase.finished.get(server, 0), busy([server], span)))[:3]
     usual = percentile(work.values(), 0.5) or 1
     columns = zip(*((f"{work[server] / usual:.1f}",
                      f"{server.steps['calibrate']['handshake_s'] / run.typical('handshake_s'):.2f}",
@@ -169,8 +181,7 @@ def print_checks(run: Run) -> None:
                        ("rest", run.plan.tenants - run.plan.first_creations)):
         print(f"- {count:,} creations took {steps['create'][key]['seconds']:.1f} s.",
               steps["create"][key].get("failed", ""))
-    for step in ("create", "serve", "catch_up"):
-        status = steps[step]["status"]
+    for step, status in ((step, steps[step]["status"]) for step in steps if "status" in steps[step]):
         print(f"- In `{step}`, `status` took {status['seconds']:.1f} s, and found "
               f"{status['hosts']} hosts and {status['workers']} workers up, and "
               f"{status['serving']} databases serving.")
@@ -180,10 +191,13 @@ def print_checks(run: Run) -> None:
     windows = [window for client in run.clients for window in client.windows]
     print(f"- Of {sum(window['reads'] + window['writes'] for window in windows):,} answers to the "
           f"traffic, {sum(window['wrong'] for window in windows):,} were wrong.")
-    for machine in run.machines:
-        for step, facts in machine.steps.items():
-            if "failed" in facts:
-                print(f"- **`{step}` failed** on {machine.name}: {facts['failed'].strip()}")
+    failures = Counter((step, facts["failed"].strip()) for machine in run.machines
+                       for step, facts in machine.steps.items() if "failed" in facts)
+    for (step, why), count in failures.items():
+        print(f"- **`{step}` failed** on {count} machines: {why}.")
+    for step in ORDER[:-1]:
+        if step not in steps and not any(step in server.steps for server in run.servers):
+            print(f"- **`{step}` was not taken.**")
 
 
 def show(run: Run) -> None:
