@@ -54,10 +54,15 @@ Task<Result<std::vector<Stamp>>> Uploader::Upload(const Vault& vault, engine::Sn
   const auto chunks = static_cast<std::int64_t>(1 + (bytes / files::kChunkBytes));
   const Duration chunk_time = std::min(files::Unhurried(interval).copy / chunks,
                                        Scale(1s, files::kChunkBytes / kLeastBytesPerSecond));
-  // The oldest files are the first to be purged. Stopping there, a slow store would never get any.
+  // The oldest files are the first to be purged, so they go first. Once one is lost, so is this
+  // snapshot, and the newest are of most use to the next. A slow store that went on with the oldest
+  // would follow just behind the rewrites, and never get any.
   Result<> none_purged;
-  NEAP_CO_TRY(co_await ForEach(missing.size(), kFilesAtOnce, [&](std::size_t i) -> Task<Result<>> {
-    Result<> done = co_await UploadFile(vault, missing[i], chunk_time);
+  std::size_t oldest = 0;
+  std::size_t newest = missing.size();
+  NEAP_CO_TRY(co_await ForEach(missing.size(), kFilesAtOnce, [&](std::size_t) -> Task<Result<>> {
+    const FileInfo& file = missing[none_purged ? oldest++ : --newest];
+    Result<> done = co_await UploadFile(vault, file, chunk_time);
     if (!done && done.error().kind == ErrorKind::kNotFound) none_purged = std::exchange(done, {});
     co_return done;
   }));

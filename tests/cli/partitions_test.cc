@@ -36,6 +36,10 @@ class PartitionReportTest : public testing::Test {
     }
   }
 
+  // As if a second round of answers had agreed with the first.
+  void Prove() {
+    for (admin::DatabaseView& view : survey.databases) view.proved = view.Account().Through();
+  }
   [[nodiscard]] Json Shown() const { return DatabaseJson(Wholes(survey.databases).front()); }
 
   admin::Survey survey = insight::WellFleet(6, 2, kPartitions);
@@ -65,6 +69,8 @@ TEST_F(PartitionReportTest, TheTroubleOfAnyIsThatOfTheWhole) {
     view.replicas[view.record.config.primary].serving = false;
     view.replicas[view.record.config.primary].obstacle = "it is stuck";
   }
+  Prove();
+  ASSERT_LT(survey.databases[2].PurgedThrough(), survey.databases[0].PurgedThrough());
   EXPECT_EQ(Shown()["purged_through"], TimeJson(survey.databases[2].PurgedThrough()));
   EXPECT_EQ(Shown()["why_unavailable"], "partition 2: it is stuck");
   EXPECT_THAT(StatusOf(survey).value().text, HasSubstr("0 of 1 serving"));
@@ -101,10 +107,12 @@ TEST_F(PartitionReportTest, TheDashboardListsItOnceInItsWorstState) {
 }
 
 TEST_F(PartitionReportTest, NothingIsClaimedWhileOneIsOutOfSight) {
+  Prove();
+  ASSERT_FALSE(Shown()["purged_through"].is_null());
   survey.databases.pop_back();
   EXPECT_EQ(Shown()["state"], "unavailable");
   EXPECT_TRUE(Shown()["bytes"].is_null());
-  EXPECT_EQ(Shown()["purged_through"], TimeJson(purge::kUnknown));
+  EXPECT_TRUE(Shown()["purged_through"].is_null());
   EXPECT_EQ(insight::Assess(survey).purge, insight::Purge::kAtRisk);
   EXPECT_THAT(WhyOf("big", survey.databases, survey).text, HasSubstr("partition 3 can't be found"));
 }

@@ -1,6 +1,5 @@
 // What ordinary use of collections and large strings costs, in bytes logged and in work.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <list>
@@ -164,7 +163,7 @@ class Consumers : public Costs {
 };
 
 // One that is woken at a frozen host holds a DEL up, which shows who has been.
-TEST_F(Consumers, AnEntryShouldWakeOnlyTheFirstFewOfEachGroup) {
+TEST_F(Consumers, AnEntryWakesOnlyTheFirstFewOfEachGroup) {
   Block("a", 5, 2);
   Tenant& first = consumers_.front();
   Block("b", 1, 2);
@@ -175,8 +174,7 @@ TEST_F(Consumers, AnEntryShouldWakeOnlyTheFirstFewOfEachGroup) {
   EXPECT_THAT(first.Receive(100ms), HasSubstr(id));
   EXPECT_THAT(other.Receive(100ms), HasSubstr(id));
   client_.Send({"DEL", "s"});
-  const std::string reply = client_.Receive(200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "1") << "bug 14.5", "bug 14.5");
+  EXPECT_EQ(client_.Receive(200ms), "1");
 }
 
 TEST_F(Consumers, AllAreServedIfThereIsEnough) {
