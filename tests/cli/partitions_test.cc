@@ -5,6 +5,7 @@
 
 #include "cli/dashboard/matches.h"
 #include "cli/operate/insight_output.h"
+#include "cli/operate/purges.h"
 #include "insight/doctor.h"
 #include "tests/insight/fleet.h"
 
@@ -115,6 +116,78 @@ TEST_F(PartitionReportTest, NothingIsClaimedWhileOneIsOutOfSight) {
   EXPECT_TRUE(Shown()["purged_through"].is_null());
   EXPECT_EQ(insight::Assess(survey).purge, insight::Purge::kAtRisk);
   EXPECT_THAT(WhyOf("big", survey.databases, survey).text, HasSubstr("partition 3 can't be found"));
+}
+
+// Bug 27.100.
+class ArchivedPartitionsReport : public PartitionReportTest {
+ protected:
+  static constexpr Instant kOnHosts = insight::kNow - 24h;
+  static constexpr Instant kInArchive = insight::kNow - 48h;
+
+  ArchivedPartitionsReport() {
+    for (admin::DatabaseView& view : survey.databases) {
+      view.proved = kOnHosts;
+      archived.push_back({view.record.id,
+                          view.record.name,
+                          "s3://bucket",
+                          {purge::Place::kArchive, kInArchive},
+                          kInArchive});
+    }
+  }
+
+  void Drop(std::size_t still_held) {
+    for (admin::DatabaseView& view : survey.databases) view.record.dropped = true;
+    for (; survey.databases.size() > still_held; survey.databases.pop_back()) {
+      survey.erased.push_back(survey.databases.back().record);
+      survey.erased.back().holders.clear();
+    }
+  }
+
+  [[nodiscard]] Json Rows(bool only_late = false) const {
+    purge::Kinship kinship;
+    for (const admin::DatabaseView& view : survey.databases) kinship.Add(view.record);
+    for (const catalog::Database& record : survey.erased) kinship.Add(record);
+    for (const purge::Archived& one : archived) kinship.Add(one);
+    PurgesOptions options;
+    options.json = true;
+    options.only_late = only_late;
+    return PurgesOf(survey, kinship, options).json;
+  }
+
+  std::vector<purge::Archived> archived;
+};
+
+TEST_F(ArchivedPartitionsReport, IsLateOrUnknownIfAnyOfThemIs) {
+  EXPECT_EQ(Rows()[0]["state"], "on time");
+  EXPECT_TRUE(Rows(/*only_late=*/true).empty());
+  archived[1].bound.through = archived[1].through = purge::kUnknown;
+  EXPECT_EQ(Rows(/*only_late=*/true)[0]["state"], "archive unknown");
+  archived[2].late_by = 1h;
+  EXPECT_EQ(Rows(/*only_late=*/true)[0]["state"], "archive late");
+}
+
+TEST_F(ArchivedPartitionsReport, HasLeftEveryCopyByTheLeastOfTheirFigures) {
+  archived[3].through -= 1h;
+  EXPECT_EQ(Rows()[0]["every_copy_through"], TimeJson(kInArchive - 1h));
+}
+
+// As just after a split.
+TEST_F(ArchivedPartitionsReport, AlsoOfThoseThatTheArchiveHasNothingOf) {
+  archived.resize(1);
+  survey.databases[2].proved = kInArchive - 1h;
+  EXPECT_EQ(Rows()[0]["every_copy_through"], TimeJson(kInArchive - 1h));
+  survey.databases[2].proved = purge::kUnknown;
+  EXPECT_TRUE(Rows()[0]["every_copy_through"].is_null());
+}
+
+TEST_F(ArchivedPartitionsReport, HasOneRowOnceItIsDropped) {
+  for (const std::size_t still_held : {2, 0}) {
+    Drop(still_held);
+    ASSERT_EQ(Rows().size(), 1) << still_held;
+    EXPECT_EQ(Rows()[0]["state"], "dropped");
+    EXPECT_EQ(Rows()[0]["elsewhere"]["archived"].size(), kPartitions);
+  }
+  EXPECT_EQ(Rows()[0]["every_copy_through"], TimeJson(kInArchive));
 }
 
 }  // namespace

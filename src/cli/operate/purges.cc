@@ -1,8 +1,8 @@
-// cli/operate/purges.cc: `neap purges`, the fleet-wide report of how far deletions have been
-// purged.
+#include "cli/operate/purges.h"
+
 #include <fmt/format.h>
 
-#include <deque>
+#include <algorithm>
 
 #include "admin/archiving.h"
 #include "admin/partitions.h"
@@ -10,17 +10,11 @@
 #include "admin/sight.h"
 #include "admin/strays.h"
 #include "cli/commands.h"
-#include "cli/operate/operating.h"
 
 namespace neap::cli {
 namespace {
 
 using admin::DatabaseView;
-
-struct PurgesOptions : OperatingOptions {
-  bool csv = false;
-  bool only_late = false;
-};
 
 struct Row {
   const DatabaseView* view;  // Of the partition that is worst off.
@@ -30,25 +24,25 @@ struct Row {
   purge::Elsewhere elsewhere;
   std::vector<NodeName> away = view->away;
   admin::WholeView whole;
+  std::vector<purge::Archived> archived;  // Of its own partitions.
 
   [[nodiscard]] std::string name() const {
     return std::string(catalog::WholeName(view->record.name));
   }
-  // Null if the archive has none of it.
-  [[nodiscard]] const purge::Archived* archived() const {
-    const auto own = std::ranges::find(elsewhere.archived, view->record.id, &purge::Archived::id);
-    return own == elsewhere.archived.end() ? nullptr : &*own;
+  [[nodiscard]] bool ArchiveLate() const {
+    return std::ranges::any_of(archived, [](const auto& one) { return one.late_by > 0s; });
   }
   [[nodiscard]] bool MayBeLate() const {
-    const purge::Archived* const own = archived();
-    return late_by != Duration::zero() ||
-           (own != nullptr && (own->late_by > 0s || own->bound.through == purge::kUnknown));
+    const auto unknown = [](const auto& one) { return one.bound.through == purge::kUnknown; };
+    return late_by != Duration::zero() || ArchiveLate() || std::ranges::any_of(archived, unknown);
   }
   // Absent if it may lie anywhere but on its hosts and in its own archive.
   [[nodiscard]] std::optional<Instant> EveryCopyThrough() const {
-    const purge::Archived* const own = archived();
-    const Instant through = own != nullptr ? own->through : whole.PurgedThrough();
-    if (through == purge::kUnknown || elsewhere.Clauses().size() > (own != nullptr ? 1 : 0))
+    const auto held = [](const DatabaseView* one) { return purge::Lingers(one->record); };
+    const bool only_archived = !archived.empty() && std::ranges::none_of(whole.partitions, held);
+    Instant through = only_archived ? Instant::max() : whole.PurgedThrough();
+    for (const purge::Archived& one : archived) through = std::min(through, one.through);
+    if (through == purge::kUnknown || elsewhere.Clauses().size() > archived.size())
       return std::nullopt;
     return through;
   }
@@ -113,9 +107,14 @@ Row RowOf(const admin::WholeView& whole, const purge::Kinship& kinship, const ad
   for (const std::string& clause : row.elsewhere.Clauses()) {
     row.why += (row.why.empty() ? "" : "; ") + clause;
   }
-  if (const purge::Archived* const own = row.archived()) {
+  for (const DatabaseView* view : whole.partitions) {
+    const auto& all = row.elsewhere.archived;
+    const auto own = std::ranges::find(all, view->record.id, &purge::Archived::id);
+    if (own != all.end()) row.archived.push_back(*own);
+  }
+  if (!row.archived.empty()) {
     if (row.state == "on time" && row.MayBeLate())
-      row.state = own->late_by > 0s ? "archive late" : "archive unknown";
+      row.state = row.ArchiveLate() ? "archive late" : "archive unknown";
     if (const std::optional<Instant> through = row.EveryCopyThrough())
       row.why +=
           fmt::format("; what was deleted before {} has left every copy", FormatTime(*through));
@@ -174,17 +173,25 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
   survey = co_await admin::Prove(cluster, std::move(survey));
   NEAP_CO_LET(purge::Kinship kinship, co_await admin::TraceKinship(cluster, survey));
   co_await admin::AddArchived(cluster, survey, kinship);
+  Outcome outcome = PurgesOf(survey, kinship, options);
+  outcome.result = WarnIfPartial(survey);
+  if (const std::string removed = admin::RemovedUnheard(survey); !removed.empty())
+    fmt::print(stderr, "This list may be incomplete: {}.\n", removed);
+  co_return outcome;
+}
+
+}  // namespace
+
+Outcome PurgesOf(const admin::Survey& survey, const purge::Kinship& kinship,
+                 const PurgesOptions& options) {
+  std::vector<DatabaseView> views = survey.databases;
+  for (const catalog::Database& record : survey.erased) {
+    if (kinship.IsArchived(record.id)) views.emplace_back(record, true, survey.taken);
+  }
   const admin::Strays strays(survey);
   std::vector<Row> rows;
-  for (const admin::WholeView& database : Wholes(survey.databases)) {
+  for (const admin::WholeView& database : Wholes(views)) {
     Row row = RowOf(database, kinship, strays, survey.catalog.has_value());
-    if (!options.only_late || row.MayBeLate()) rows.push_back(std::move(row));
-  }
-  std::deque<DatabaseView> only_archived;
-  for (const catalog::Database& record : survey.erased) {
-    if (!kinship.IsArchived(record.id)) continue;
-    const admin::WholeView whole{{&only_archived.emplace_back(record, true, survey.taken)}};
-    Row row = RowOf(whole, kinship, strays, true);
     if (!options.only_late || row.MayBeLate()) rows.push_back(std::move(row));
   }
   // The latest come first, and then those that may be late.
@@ -192,14 +199,9 @@ Task<Result<Outcome>> Purges(admin::Cluster& cluster, const PurgesOptions& optio
     return std::pair<Duration, std::string_view>(-row.late_by.value_or(1us),
                                                  catalog::WholeName(row.view->record.name));
   });
-  const Result<> whole = WarnIfPartial(survey);
-  if (const std::string removed = admin::RemovedUnheard(survey); !removed.empty())
-    fmt::print(stderr, "This list may be incomplete: {}.\n", removed);
-  if (options.json) co_return Outcome{.json = AsJson(rows), .result = whole};
-  co_return Outcome{.text = options.csv ? AsCsv(rows) : AsText(rows), .result = whole};
+  if (options.json) return {.json = AsJson(rows)};
+  return {.text = options.csv ? AsCsv(rows) : AsText(rows)};
 }
-
-}  // namespace
 
 void AddPurgesCommand(CLI::App& neap) {
   auto [command, options] =
