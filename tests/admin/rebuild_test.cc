@@ -668,6 +668,34 @@ TEST_F(RebuildTest, AHostThatIsCutOffAfterwardsIsReplacedAsSoonAsWasSet) {
   EXPECT_THAT(rig.InSync(), testing::AllOf(SizeIs(3), testing::Not(testing::Contains(name))));
 }
 
+// Bug 11.13: the rebuild had put back the default `replace_after`, of ten minutes.
+TEST_F(RebuildTest, AndAHostThatIsThenCutOffIsReplacedAsSoonAsWasSet) {
+  rig.Must(Operator().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
+    settings.replace_after = 10s;
+    return Result<>();
+  }));
+  for (Duration away = 500ms; away < 8s; away += 1s) {
+    world.RunFor(10s);
+    LoseTheCatalog();
+    admin::Cluster& cluster = Operator();
+    Kill({0, 1, 2, 3, 4});
+    world.timeline().After(away, [this] {
+      for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.Start(host);
+    });
+    const bool done = world.Run(RebuildCatalog(cluster, false)).has_value();
+    world.RunFor(10s);
+    if (!done) Rebuild();
+  }
+  ASSERT_TRUE(rig.Settle());
+  const NodeName name = rig.Record().wanted.back();
+  sim::Machine& lost = rig.machine(name.back() - '0');
+  lost.network().conditions().refusing = true;
+  lost.network().ResetConnections();
+  lost.consensus().conditions().reachable = false;
+  world.RunFor(1min);
+  EXPECT_THAT(rig.InSync(), testing::AllOf(SizeIs(3), testing::Not(testing::Contains(name))));
+}
+
 TEST_F(RebuildTest, SettingsCannotBeChangedUntilTheyArePutBack) {
   SetReplicas(5);
   world.RunFor(1s);

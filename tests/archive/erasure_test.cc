@@ -316,8 +316,10 @@ TEST_F(ArchivedSecret, OrIfOnlySomeCopiesAre) {
   EXPECT_EQ(Must(admin::RebuildCatalog(admin(), false)).without_directory.size(), kHosts - 1);
   EXPECT_FALSE(world().Run(admin::CheckSettingsNotLost(admin())));
   Must(admin::RebuildCatalog(admin(), true));
-  world().RunFor(10s);
   Reconnect();
+  // What it has may be unknown, until the hosts have heard where it is.
+  EXPECT_THAT(Unreached(), HasSubstr("the archive at s3://bucket has "));
+  world().RunFor(10s);
   EXPECT_THAT(Unreached(), HasSubstr("the archive at s3://bucket has acme"));
 }
 

@@ -61,8 +61,10 @@ def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster,
     cluster.up()
     assert what_host_0_has(cluster).get("key") == b"value"
     # Nothing tells host-1 that its old `files` was deleted, and not moved aside.
+    assert cluster.json("db", "show", "acme")["purged_through"] is None
     (cluster.dir / "host-1" / "files-was-replaced").unlink()
-    wait_until(lambda: "every copy" in cluster.neap("db", "purge", "acme", "--wait"))
+    wait_until(lambda: cluster.json("db", "show", "acme")["purged_through"])
+    assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
 
 
 @pytest.mark.parametrize("in_place", [True, False])

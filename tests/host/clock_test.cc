@@ -238,6 +238,39 @@ TEST_F(ALife, IsNotCutShortByAPausedPrimaryWhoseTimeSinceBootRunsFast) {
   EXPECT_LT(Early() / 1ms, 200);
 }
 
+// The followers' counts can't show it, since theirs stand still for longer before they answer.
+TEST_F(ALife, IsNotCutShortByAStandstillThatTheFollowersOwnConceals) {
+  world_.consensus().SetDown(true);
+  for (const bool wall_too : {false, true}) {
+    world_.RunFor(5s);
+    cluster_.machine(0).runtime().PauseWithClocks(wall_too);
+    world_.RunFor(500ms);
+    for (const std::size_t host : {1, 2}) cluster_.machine(host).runtime().PauseWithClocks(false);
+    cluster_.machine(0).runtime().Resume();
+    io::Timer waking(cluster_.machine(0).runtime());
+    waking.Set(600ms, [this] {
+      for (const std::size_t host : {1, 2}) cluster_.machine(host).runtime().Resume();
+    });
+    ends_ = world_.elapsed() + kLife;
+    const std::string reply = cluster_.Do(0, {"SET", "k", "v", "PX", std::to_string(kLife / 1ms)});
+    SetErrors(0s, 0s);
+    EXPECT_TRUE(reply == "(unknown)" || Early() < 200ms) << wall_too << reply;
+  }
+}
+
+// Its memory of the silent follower's clock agrees with its own, which is slow.
+TEST_F(ALife, IsNotCutShortAfterAStandstillThatOnlyOneFollowerHasShown) {
+  cluster_.machine(0).runtime().PauseWithClocks(/*wall_too=*/true);
+  world_.RunFor(600ms);
+  cluster_.machine(2).runtime().Pause();
+  cluster_.machine(0).runtime().Resume();
+  world_.RunFor(400ms);
+  ends_ = world_.elapsed() + kLife;
+  const std::string reply = cluster_.Do(0, {"SET", "k", "v", "PX", std::to_string(kLife / 1ms)});
+  SetErrors(0s, 0s);
+  EXPECT_TRUE(reply == "(unknown)" || Early() < 200ms) << reply;
+}
+
 // It wakes knowing its peer's clock only to within an eighth of the pause.
 TEST_F(ALife, IsNotDrawnOutByBeginningJustAfterAPause) {
   cluster_.machine(2).Kill();

@@ -122,9 +122,9 @@ class CountingFamilies : public Counting {
 TEST_F(CountingFamilies, AKeyThatIsBeingMovedCountsOnce) {
   Scope moving;
   moving.Spawn(KeepMoving());
-  for (int round = 0; round < 20; ++round) {
-    if (round == 10) Flush();
-    if (round == 15) cluster_.machine(3).runtime().set_format(Format::kV5);
+  for (int round = 0; round < 40; ++round) {
+    if (round == 20) Flush();
+    cluster_.machine(3).runtime().set_format(round % 2 == 0 ? Format::kV6 : Format::kV5);
     EXPECT_THAT(Keyspace(), testing::AnyOf(before_move_, after_move_));
   }
 }

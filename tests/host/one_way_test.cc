@@ -372,6 +372,27 @@ TEST_F(CutFromTheCatalog, NoPeerSpeaksForAnEarlierStartOfAHost) {
   EXPECT_THAT(cluster.Record().removed, IsEmpty());
 }
 
+class AndTakesNoConnections : public CutFromTheCatalog,
+                              public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(AndTakesNoConnections, ItsDatabaseIsWholeWithinAMinute) {
+  const std::size_t cut = GetParam();
+  for (std::size_t host = 0; host < 4; ++host) {
+    if (host != cut) cluster.machine(host).network().Bar(cluster.machine(cut).network());
+  }
+  cluster.machine(cut).network().ResetConnections();
+  Reach(cut, false);
+  const NodeName kept = cut == 0 ? "host-1" : "host-0";
+  cluster.Change([&](catalog::Database& record) {
+    record.wanted = {kept, "host-2", "host-3"};
+    record.pinned = true;
+  });
+  world.RunFor(1min);
+  EXPECT_THAT(cluster.InSync(), testing::ElementsAre(kept, "host-2", "host-3"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Host, AndTakesNoConnections, testing::Values(0, 1));
+
 TEST_F(OneWay, AndSoDoesItsHeir) {
   for (const std::size_t host : {0, 1}) Bar(host, cluster.worker());
   world.RunFor(Cluster::kInterval + 30s);
