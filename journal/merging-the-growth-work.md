@@ -64,28 +64,36 @@ Each test was seen to fail with its fix taken out, unless the row says otherwise
 
 ## Tests that changed
 
-| test | change | why |
-| --- | --- | --- |
-| The growth work's `RoundsTest` | It is `Together`, in `tests/host/together_test.cc` | Only the assertion that four connections share one log entry went |
-| Its cases in `clocks_test`, `only_clock_test`, `old_expiries_test`, `clock_test`, `one_way_test`, `slow_workers_test` and `strained_test`, and all of `one_machines_clock_test` | Dropped for 0.5's files | They tested the cures that lost, and some had been weakened |
-| Cases that both sides had under one name, in `controller_test` and `pending_batch_test` | Kept once | |
-| Those that pinned format 3 or 4: small blocks, patches, expiring fields, transfer and the run fuzzer | They pin 5 or 6. A folder that is too new has format 7 | |
-| 0.5's `CountingFamilies.*` | They ignore `,expires=0,avg_ttl=0`, and count at formats 6 and 5 | `INFO` has gained those |
-| `Pacing.ItTakesNoMoreThanAHundredthOfTheInterval` | The interval and both of its times are halved | With the pace by feedback the purge takes 8.6 s with no deadline at all, so the bound of 12 s tested nothing, and "still there at 6 s" failed |
-| `Consumers.AnEntryWakesOnlyTheFirstFewOfEachGroup` | An expected failure | 14.5, above |
-| The fixture `FilledByOneTenant` | It is `BesideAFlood`, and its expected failure of 13.6 is an ordinary test | It passes under 0.5's rule |
-| `Accounts.ATransactionThatCouldNeverFit...`, `RightAnswers.SoIsOneThatCouldNeverFitInMemory` | They expect 0.5's error | |
-| `ArchivedSecret.OrIfOnlySomeCopiesAre` (17.101) | The rebuild goes on but stays unfinished, where it was refused whole. It waits 10 s before it asks | 0.5 counts a host with a damaged `directory` as silent |
-| `MissedSplitTest`'s `MoveToSafety` | It moves to two hosts | No database serves on one replica |
-| `PartitionsTest`, `SplittingTest` | They read the whole's proved `purged_through` | It is now proved or unknown |
-| `test_a_union_of_any_size_is_answered_or_refused_for_good` | It also accepts "ERR too many members for one command" | That is the growth work's refusal, and is final too. It came only under load |
-| `test_lost_catalog.py` | It writes a key file | So that `archive restore` gets as far as the catalog |
-| The benchmarks `full-host` and `ingest` | They start two hosts, and have not been run so | Their stored figures are of one replica, and `ingest` counts only the first host's CPU and files |
-| `ArchivedLog.WithASegmentMissingOrDamagedNamesItAndCreatesNothing` | Stricter | It had left out a missing last segment (25.15) |
-| `ArchivedSplit.IsNeverRestoredInPart` | It expects a refusal, turns the archive off, and then makes the same check | Its last restore had relied on 25.15 |
-| `Rdb.NamesWhatItCannotTake` | A file of version 99 is refused for an unknown type, not for its version | 25.38 |
+| test | change | why | the second reader's verdict |
+| --- | --- | --- | --- |
+| The growth work's `RoundsTest` | It is `Together`, in `tests/host/together_test.cc` | Only the assertion that four connections share one log entry went | As strict on answers |
+| Its cases in `clocks_test`, `only_clock_test`, `old_expiries_test`, `clock_test`, `one_way_test`, `slow_workers_test` and `strained_test`, and all of `one_machines_clock_test` | Dropped for 0.5's files | They tested the cures that lost, and some had been weakened | 0.5's files are intact. **Four cases had no stand-in, and are restored:** two of `ALife` on standstills, `AndTakesNoConnections`, and `RebuildTest.AndAHostThatIsThenCutOff...`. All pass. The rest were renamed, or are of format 3, of one replica or of 0.3's restores |
+| Cases that both sides had under one name, in `controller_test` and `pending_batch_test` | Kept once | | **`pending_batch_test` had lost its case of confined steps.** Restored |
+| Those that pinned format 3 or 4: small blocks, patches, expiring fields, transfer and the run fuzzer | They pin 5 or 6. A folder that is too new has format 7 | | As strict |
+| 0.5's `CountingFamilies.*` | They ignore `,expires=0,avg_ttl=0`, and count at formats 6 and 5 | `INFO` has gained those | They ignore only zeros. **Format 5 was no longer counted before a flush.** Restored: the formats now take turns, for twice the rounds |
+| `Pacing.ItTakesNoMoreThanAHundredthOfTheInterval` | The interval and both of its times are halved | With the pace by feedback the purge takes 8.6 s with no deadline at all, so the bound of 12 s tested nothing, and "still there at 6 s" failed | As strict: both times are the same shares of the interval |
+| `Consumers.AnEntryWakesOnlyTheFirstFewOfEachGroup` | An expected failure | 14.5, above | Weaker for a while. It is an ordinary test again |
+| The fixture `FilledByOneTenant` | It is `BesideAFlood`, and its expected failure of 13.6 is an ordinary test | It passes under 0.5's rule | Stricter |
+| `Accounts.ATransactionThatCouldNeverFit...`, `RightAnswers.SoIsOneThatCouldNeverFitInMemory` | They expect 0.5's error | | As strict. The refusal must still be final |
+| `ArchivedSecret.OrIfOnlySomeCopiesAre` (17.101) | The rebuild goes on but stays unfinished, where it was refused whole. It waits 10 s before it asks | 0.5 counts a host with a damaged `directory` as silent | **The wait hid what is said meanwhile.** That is "unknown", which is true. It is now asserted at once, and the old words after the wait |
+| `MissedSplitTest`'s `MoveToSafety` | It moves to two hosts | No database serves on one replica | As strict |
+| `PartitionsTest`, `SplittingTest` | They read the whole's proved `purged_through` | It is now proved or unknown | Stricter |
+| `test_a_union_of_any_size_is_answered_or_refused_for_good` | It also accepts "ERR too many members for one command" | That is the growth work's refusal, and is final too. It came only under load | As strict: the docs state that limit, and a `TRYAGAIN` is judged as before |
+| `test_lost_catalog.py` | It writes a key file | So that `archive restore` gets as far as the catalog | As strict, with seven more commands |
+| The benchmarks `full-host` and `ingest` | They start two hosts, and have not been run so | Their stored figures are of one replica, and `ingest` counts only the first host's CPU and files | No tests. Not run |
+| `ArchivedLog.WithASegmentMissingOrDamagedNamesItAndCreatesNothing` | Stricter | It had left out a missing last segment (25.15) | Stricter |
+| `ArchivedSplit.IsNeverRestoredInPart` | It expects a refusal, turns the archive off, and then makes the same check | Its last restore had relied on 25.15 | Stricter |
+| `Rdb.NamesWhatItCannotTake` | A file of version 99 is refused for an unknown type, not for its version | 25.38 | As strict for what is still refused |
 
-**No second reader has seen these changes.**
+The second reader was a model that had written none of this. It compared each test with 1509e6ae and 15675624. It also read every line that the merge took out of an older test, and compared the names of all tests. These were not in the list:
+
+| test | change | verdict |
+| --- | --- | --- |
+| `test_a_folder_that_arrives_under_a_running_host_is_left_whole` (96624b4e) | It deletes the note of a replaced `files` folder, and repeated its purge until that said "every copy" | **Weaker, and restored.** The figure must be unknown while the note is there, and the first purge after it has gone must say "every copy" |
+| `PoolEvents.ThePoolThatIsAdvisedCuresASmallOne` | Its pool is 0.75 of the load, not 0.8 | As strict. At 0.8 nothing is late now, so there is nothing to cure |
+| `CountingOneSlice.ASlowCountKeeps...`, `Trial.ASeedReplaysExactly` | A write in every slice; the same seeds in four groups | As strict |
+| `PartitionReportTest.*` | Its views are proved, and an unknown figure is `null` | Stricter: one had compared two unknown figures |
+| `TheAdviceComesDownToTheLoadAsRewritesCutTheSlices` | It had lost its start at four times the load | `EvenFromFourTimesTheLoad` has every old assertion, and passes |
 
 ## Its own bugs
 
@@ -114,8 +122,8 @@ These failures are open:
 | `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup` | It is an expected failure that no longer fails. So 14.5 may be fixed |
 | `ScheduleTest.InEverySlice`, `ATemplatesTenant...` | They ran past a limit of 400 s at a load of 120, and were not run again |
 | `PartitionCrossing.AClosedClientsPops...`, which was removed | Its second pop was logged before the client closed, so it showed nothing. Why that pop did not wait for the clocks, as the first partition's did, is unknown. So nothing tests a closed client with writes at two partitions at once |
-| the audit's P17: `last_proved` fell | After a drop or a rewind, `purges` has a row for each dropped partition, all under the tenant's name and each with its own figure. The audit takes them for one database. Either those rows should be joined, or it should tell them apart |
-| the audit's W18 and W28, once | In the cluster on one machine, `SCAN`, `KEYS`, `DBSIZE` and `INFO` disagreed just after the load had stopped. **It is untraced, and may be a wrong answer.** The guess is that a key expired between them: a planted hash lives for up to 8 s if a power loss refused its lasting field |
+
+The audit's findings under P17, W18 and W28 have been [traced](audit-of-the-merge.md).
 
 ## The manual
 
@@ -125,7 +133,7 @@ Its page of known issues went into the README's. Its changelog for 0.4 lost to t
 ## What is left
 
 - **Build it, run every test, and mend the failures above.** The merge, the archive's fixes and those of imports were made side by side, and have never been built together.
-- **Try the tests of rows 5, 6 and 8 without their fixes,** and write one for the archive's leaps. Have a second reader see the changed tests.
+- **Try the tests of rows 5, 6 and 8 without their fixes,** and write one for the archive's leaps.
 - **The open bugs above.** 17.60 and 25.26 are wrong answers.
 - Whether a restore or a clone keeps a database's own number of replicas has not been looked at. A rewind and a site's restore do.
 - The growth work cures 14.4 and 13.7, but `tests/known_issues/test_slowness.py` and the README still have them as open. Run those two tests, and then make them ordinary.

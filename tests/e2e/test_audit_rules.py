@@ -15,6 +15,11 @@ def told(*times):
     return dict(writes=[dict(out="ok", t0=5, t1=5.1, reply=time.split()) for time in times])
 
 
+def listed(*changes):
+    same = dict(disordered=False, new=[], gone=[])
+    return dict(lists=[same | one for one in changes], may_end=["brief"])
+
+
 # For each case: sound facts, and then changes to them of which each breaks the promise.
 SAMPLES = {
     "reads of a damaged file": READS,
@@ -32,6 +37,11 @@ SAMPLES = {
     "SCAN beside a writer": (dict(still=["b", "c"], scanned=["a", "b", "c"]),
                              dict(scanned=["c", "b"]), dict(scanned=["b", "b", "c"]),
                              dict(scanned=["b"])),
+    "lists at rest": (listed({}, dict(gone=["brief"]), dict(gone=["brief"])),
+                      listed(dict(gone=["lasting"])), listed(dict(gone=["brief"]), {}),
+                      listed(dict(new=["k"])), listed(dict(disordered=True))),
+    "counts at rest": (dict(counts=[5, 5, 4, 4]), dict(counts=[5, 4, 5, 5]),
+                       dict(counts=[5, 6, 5, 5]), dict(counts=[5, 5, None, 5])),
     "an only clock put right": (
         dict(while_fast=[None], after=[None], life_s=9, given=dict(out="ok", t0=1, t1=1),
              left=dict(out="ok", t0=7, t1=7, reply=3000)),

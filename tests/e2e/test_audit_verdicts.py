@@ -61,6 +61,28 @@ def test_what_was_last_proved_may_not_fall():
     assert verdict("P17", first, claim(21, last_proved=(18, 14))) == "BROKEN"
 
 
+def test_unless_a_rewind_has_given_the_name_to_another_database():
+    rewind = event("command", 22, t0=21, words=["db", "rewind", "a"], code=0, said="")
+    new, older = claim(23, last_proved=(23, 14)), claim(24, last_proved=(18, 13))
+    history = rewind, claim(20, last_proved=(20, 15)), new
+    assert verdict("P17", *history, older | dict(dropped=True)) == "held"
+    assert verdict("P17", *history, older) == "BROKEN"
+
+
+@pytest.mark.parametrize("promise, said", [
+    ("P21", lambda through: claim(20) | dict(archive_through=through)),
+    ("P22", lambda through: event("erased", 20, db="a", through=through, dropped=False))])
+def test_what_is_said_to_have_left_the_archive_must_not_be_found_in_it(promise, said):
+    def judged(through, found_until):
+        searches = (event("archive read", at + 1, t0=at, found={"m": "log"} if at <= found_until
+                          else {}) for at in (15, 25))
+        return verdict(promise, marker_seen_until(12)[0], said(through), *searches)
+
+    assert judged(DELETED + 1, found_until=15) == "held"
+    assert judged(DELETED + 1, found_until=25) == "BROKEN"
+    assert judged(DELETED - 1, found_until=25) == "unchecked"
+
+
 @pytest.mark.parametrize("promise, kind", [
     ("W8", "bits flipped in run files"), ("W22", "disk emptied"), ("W26", "machine paused"),
     ("S8", "full disk"), ("W20", "wrong clock"), ("W1", "power loss"), ("B5", "pool killed")])

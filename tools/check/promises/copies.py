@@ -21,6 +21,7 @@ class Copies:
         self.folder = pathlib.Path(self.fleet.scratch, "archive")
         self.key_file = pathlib.Path(self.fleet.scratch, "archive.key")
         self.archiving = False
+        self.decrypted: dict[tuple[str, bytes], set[str]] = {}
 
     def start_the_archive(self) -> None:
         def has_snapshots() -> bool:
@@ -77,17 +78,45 @@ class Copies:
         if self.fleet.ask("archive", "set", "--keep", f"{LAST_KEEP_S}s") is None:
             raise RuntimeError("the archive's --keep could not be shortened")
 
+    def erase_from_the_archive(self, chance: random.Random) -> None:
+        if self.archiving:
+            self.erase(chance, "purge", chance.choice(("hot", "weekly")))
+
+    def erase(self, chance: random.Random, verb: str, db: str) -> None:
+        """By `db purge` or `db drop`."""
+        asked, flags = time.time(), ["--archive"] + ["--yes"] * (verb == "drop")
+        if self.operator.insist(chance, "db", verb, db, *flags, promise="P22") is not None:
+            self.pen("erased", db=db, through=asked, dropped=verb == "drop")
+            self.check_what_it_claims(chance)
+
+    def check_what_it_claims(self, chance: random.Random) -> None:
+        if self.archiving:
+            self.pen("archive read", t0=time.time(), found=self._markers())
+
     def search_the_archive(self) -> None:
-        """Decrypts as docs/formats/archive.md says. GCM is CTR from the count of 2."""
-        key, began, objects = bytes.fromhex(self.key_file.read_text()), time.time(), {}
+        began, found = time.time(), self._markers()
+        self.pen("archive read", t0=began, found=found)
+        self.pen("archive searched", t0=began, keep=LAST_KEEP_S, found=found)
+
+    def _markers(self) -> dict[str, str]:
+        """Each with an object that has it."""
+        objects = {}
         for path in self.folder.glob("*/*/**/*"):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError):
                 objects[str(path.relative_to(self.folder))] = path.read_bytes()
-        found: dict[str, str] = {}
-        for name, sealed in objects.items():
+        return {marker: name for name, sealed in objects.items()
+                for marker in self._markers_in(name, sealed)}
+
+    def _markers_in(self, name: str, sealed: bytes) -> set[str]:
+        """Decrypts as docs/formats/archive.md says. GCM is CTR from the count of 2."""
+        if (version := (name, sealed[-16:])) not in self.decrypted:
+            key = bytes.fromhex(self.key_file.read_text())
             own = hmac.digest(key, name.partition(".")[0].encode(), "sha256")
-            found |= dict.fromkeys(sweeper.markers_in(subprocess.run(
+            self.decrypted[version] = found = sweeper.markers_in(subprocess.run(
                 ["openssl", "enc", "-d", "-aes-256-ctr", "-K", own.hex(),
                  "-iv", sealed[3:15].hex() + "00000002"],
-                input=sealed[15:-16], capture_output=True, check=True).stdout), name)
-        self.pen("archive searched", t0=began, keep=LAST_KEEP_S, found=found)
+                input=sealed[15:-16], capture_output=True, check=True).stdout)
+            if found:
+                self.pen.probe("T14", not found & sweeper.markers_in(sealed),
+                               f"{name} has its markers in the clear", "objects with markers")
+        return self.decrypted[version]

@@ -5,10 +5,10 @@ from collections.abc import Iterator, Sequence
 
 from . import record, saved_list, wire
 from .saved_list import Promise
-from .verdicts import operating, replies
+from .verdicts import at_rest, operating, replies
 from .verdicts.answers import counters, expiry, histories, messages
 from .verdicts.billing import bills
-from .verdicts.copies import erasure, moments
+from .verdicts.copies import claims_of_the_archive, erasure, moments
 from .verdicts.edits import edits
 from .verdicts.hearing import Hearing
 from .verdicts.ledgers import gaps, last_power_loss, ledgers, rewinds
@@ -18,7 +18,7 @@ from .verdicts.purging import purging
 from .verdicts.rewrites import phases, retries, rewrites, schedule
 from .verdicts.service import rest, service
 
-RULES = replies.RULES | operating.RULES
+RULES = replies.RULES | operating.RULES | at_rest.RULES
 
 
 def observations(hearing: Hearing) -> None:
@@ -26,9 +26,9 @@ def observations(hearing: Hearing) -> None:
 
 
 # `rest` comes last, since it draws on what the others have found.
-CHECKS = (moments, histories, counters, edits, expiry, messages, bills, purging, erasure, rewrites,
-          phases, schedule, retries, ledgers, gaps, rewinds, last_power_loss, live_import,
-          service, observations, rest)
+CHECKS = (moments, histories, counters, edits, expiry, messages, bills, purging, erasure,
+          claims_of_the_archive, rewrites, phases, schedule, retries, ledgers, gaps, rewinds,
+          last_power_loss, live_import, service, observations, rest)
 
 
 def summary(hearing: Hearing) -> Iterator[str]:

@@ -6,11 +6,13 @@ from typing import Any
 
 from . import cells, sweeper, tenants, wire
 from .chores import Operator
+from .fleet import Fleet
 from .record import Event, Flag, Pen
 
 DB = "spread"
 FIRST_PARTITIONS, MOST_PARTITIONS = 2, 8
 RING = [f"ring:{number:02}" for number in range(16)]
+STILL_FAMILY, STILL = 2, [f"still:{number:03}" for number in range(400)]
 SPANNING = ("RANGE", "KEYS", "DELRANGE")
 # A try whose outcome is unknown may come late.
 RAISE = """if tonumber(redis.call('GET', KEYS[1]) or 0) < tonumber(ARGV[1]) then
@@ -68,6 +70,31 @@ def scan_from_host_to_host(db: str, chance: random.Random, pen: Pen, stop: Flag)
             cursor, keys = "0", []
 
 
+def ask_all_partitions(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
+    """About a family that never changes."""
+    roamer = wire.Roamer(db, STILL_FAMILY, chance, stay=20)
+    questions: list[tuple[wire.Command, Any]] = [
+        (["DBSIZE"], len(STILL)), (["KEYS", "*"], STILL),
+        (["RANGE", "a", "z", "LIMIT", 150], [word for key in STILL[:150] for word in (key, "v")])]
+    while not stop.wait(0.03):
+        command, right = chance.choice(questions)
+        if (asked := roamer.ask(*command))["out"] == "ok":
+            pen.probe("W49", asked["reply"] == right, f"{command[0]} of {db} through"
+                      f" {asked['host']} gave {str(asked['reply'])[:60]}", "lists and counts")
+
+
+def delete_from_all_partitions(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
+    roamer = wire.Roamer(db, 1, chance, stay=20)
+    for number in itertools.count():
+        if stop.wait(0.1):
+            return
+        begin, end = f"swept:{number}:", f"swept:{number};"
+        if (all(roamer.ask("SET", f"{begin}{key}", "v")["out"] == "ok" for key in range(16))
+                and roamer.ask("DELRANGE", begin, end)["out"] == "ok"
+                and (left := roamer.ask("RANGE", begin, end))["out"] == "ok"):
+            pen.probe("W49", not left["reply"], f"DELRANGE of {db} left {left['reply']}", "deletes")
+
+
 def cold_rows_are_right(db: str) -> list[int] | None:
     """As in tenants.py, but by a pipeline."""
     rows = [tenants.cold_row(row) for row in range(cells.COLD_ROWS)]
@@ -83,8 +110,19 @@ def loops(seed: int) -> list[tenants.Loop]:
         tenants.plant_markers(db, chance, pen, stop, place_form=b"{%05d}/")
 
     return [tenants.count_up, plant_markers, tenants.expire, tenants.publish, tenants.subscribe,
-            go_round, scan_from_host_to_host, client("w", "waiter", 0.1),
+            go_round, scan_from_host_to_host, ask_all_partitions, delete_from_all_partitions,
+            client("w", "waiter", 0.1),
             *(client(f"u{number}", "usual", 0.04) for number in range(3))]
+
+
+def create(fleet: Fleet, db: str, *flags: str) -> None:
+    fleet.must("db", "create", db, *flags, "--families", tenants.FAMILIES, "--password",
+               wire.password(db), "--compression", "none", "--slice-size", "512KiB", "--interval",
+               f"{tenants.INTERVAL_S}s")
+    rows = [["SET", *tenants.cold_row(row)] for row in range(cells.COLD_ROWS)]
+    if not (wire.Roamer(db).insist([*rows, ["SCRIPT", "LOAD", cells.SCRIPT]])
+            and wire.Roamer(db, STILL_FAMILY).insist([["SET", key, "v"] for key in STILL])):
+        raise RuntimeError(f"{db} could not be filled")
 
 
 class Partitioned:
@@ -98,13 +136,7 @@ class Partitioned:
         return [self.split, self.split, self.clone_partitions, self.purge_partitions]
 
     def create(self) -> None:
-        code, _, complaint = self.fleet.neap(
-            "db", "create", DB, "--partitions", str(self.partitions), "--families",
-            tenants.FAMILIES, "--password", wire.password(DB), "--compression", "none",
-            "--slice-size", "512KiB", "--interval", f"{tenants.INTERVAL_S}s")
-        rows = [["SET", *tenants.cold_row(row)] for row in range(cells.COLD_ROWS)]
-        if code != 0 or not wire.Roamer(DB).insist([*rows, ["SCRIPT", "LOAD", cells.SCRIPT]]):
-            raise RuntimeError(f"{DB} could not be set up: {complaint}")
+        create(self.fleet, DB, "--partitions", str(self.partitions))
 
     def split(self, chance: random.Random) -> None:
         self.partitions = min(self.partitions + chance.choice((1, 1, 2)), MOST_PARTITIONS)

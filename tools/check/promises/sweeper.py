@@ -143,10 +143,15 @@ class Sweeper:
 def note_claim(pen: Pen, shown: Event, asked: float, source: str) -> None:
     """From the JSON of a command that describes a database. Before version 0.6 there was no
     `last_proved`, and the figure could rest on a host that had not answered."""
+    every_copy = shown.get("every_copy_through") or 0
+    archived = [one["purged_through"] or 0
+                for one in shown.get("elsewhere", {}).get("archived", ())]
     pen(
         "claim",
         db=shown["name"],
-        through=shown.get("purged_through") or 0,
+        dropped=shown.get("state") == "dropped",
+        through=max(shown.get("purged_through") or 0, every_copy),
+        archive_through=max(min(archived, default=0), every_copy),
         t0=asked,
         source=source,
         phases=shown.get("phases"),

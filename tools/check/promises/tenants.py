@@ -108,6 +108,11 @@ def scatter(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
             pen.probe("B3", not wrong, f"rows of {db} as (key, read, right): {wrong[:5]}")
 
 
+def is_brief(key: str) -> bool:
+    """Whether `expire` or `plant_expiring_fields` may have given it only seconds."""
+    return ":ttl:" in key or "/fields:" in key
+
+
 def expire(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
     """Gives a key a short life, watches it end, and looks at older ones again."""
     roamer = wire.Roamer(db, chance=chance, stay=8)

@@ -13,9 +13,10 @@ from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import (cells, chores, drills, edits, faults, live_import, partitioned, record, steady,
-               sweeper, tenants, wire)
+from . import (cells, chores, drills, edits, faults, live_import, partitioned, record, splitting,
+               steady, sweeper, tenants, wire)
 from .aims import AtJobs, AtPrimaries
+from .at_rest import list_and_count
 from .billing import Billing
 from .copies import Copies
 from .drills import Drills
@@ -150,7 +151,7 @@ class Trial:
             if finishing:
                 finishing.join()
             self.fleet.ask("pool", "set", "--worker-rate", "0")
-            self.each_once([Replies, Operating])
+            self.each_once([Replies, Operating, splitting.Splitting])
             self.calm(load, sweeps)
             for thread in beside:  # The new site takes their ports.
                 thread.join()
@@ -229,7 +230,7 @@ class Trial:
 
         def first_write(db: str) -> Any:
             probes = [["SET", "probe", "x"], ["GET", "00000"]]
-            probes += [["DELRANGE", "probe", "probe~"]] * (db == partitioned.DB)
+            probes += [["DELRANGE", "probe", "probe~"]] * (db in (partitioned.DB, splitting.DB))
             return wire.Roamer(db, timeouts=(2,)).insist(probes, 23) and time.time() - ended
 
         databases = databases or self.databases
@@ -412,6 +413,7 @@ class Trial:
                 *([self.partitioned.deck()] if self.partitioned else []),
                 *self.ledgers.decks(),
                 [Rewinds(self.ledgers).rewind_and_undo],
+                [self.copies.erase_from_the_archive, self.copies.check_what_it_claims],
             )
         ]
 
@@ -506,7 +508,7 @@ class Trial:
         self.live_import.compare(self.chance)
         self.settle(verify=True)
 
-    def read_back(self, db: str) -> None:
+    def read_back(self, db: str, spread: bool = False) -> None:
         """Every cell that there has been, the counter, the cold rows, and a SCAN of it all."""
         ages = range(int(time.time() - self.pen.began) + 1)
         names = (
@@ -514,7 +516,7 @@ class Trial:
             | set(map(cells.large_cell, ages))
             | {"whole"}
         )
-        if spread := db == partitioned.DB:
+        if spread := spread or db == partitioned.DB:
             names = set(map(partitioned.tagged, names))
         roamer = wire.Roamer(db)
         for cell in map(cells.Cell, sorted(names)) if db != "quiet" else ():
@@ -540,19 +542,7 @@ class Trial:
             f"wrong cold rows in {db} at the end: {wrong}",
         )
         with wire.Link(self.chance.choice(wire.hosts_of(db)), db) as link:
-            keys = link.scan(300)
-            self.pen.probe(
-                "W18",
-                keys == sorted(set(keys)) == link.call("KEYS", "*")
-                and len(keys) == link.call("DBSIZE"),
-                f"SCAN, KEYS and DBSIZE agree on {db}'s {len(keys)} keys",
-            )
-            told = str(link.call("INFO", "all"))
-            self.pen.probe(
-                "W28",
-                f"db0:keys={len(keys)},expires=" in told and "cmdstat_dbsize:" in told,
-                f"INFO has that count of {db}, and the call",
-            )
+            until(lambda: list_and_count(link, self.pen), 20)
         asked = time.time()
         if shown := self.fleet.ask("db", "show", db):
             sweeper.note_claim(self.pen, shown, asked, "db show")

@@ -1,6 +1,10 @@
 """Whether the archive's moments are true, and whether it erases in time."""
+import collections
+import math
+
 from ..copies import MOMENT_SLACK_S
 from .hearing import Hearing, grouped
+from .purging import CLOCK_SLACK_S
 
 
 def moments(hearing: Hearing) -> None:
@@ -54,3 +58,32 @@ def erasure(hearing: Hearing) -> None:
                     hearing.broken("P18", (
                         f"{marker['what']} of {db}, removed at {hearing.at(marker['deleted'])}, is "
                         f"in {name} at {hearing.at(search['t0'])}, due by {hearing.at(due)}"))
+
+
+def claims_of_the_archive(hearing: Hearing) -> None:
+    """What `purges` said had left it, and what `--archive` erased. A copy has its source's markers
+    too, so sources are left out. It comes after `purging`."""
+    events = hearing.events
+    sources = {one["source"] for one in events["copying"]}
+    markers = grouped((one for one in events["marker"] if one["db"] not in sources), "db")
+    claims = [("P21", one, one.get("archive_through", 0)) for one in events["claim"]]
+    claims += [("P22", one, math.inf if one["dropped"] else one["through"])
+               for one in events["erased"]]
+    seen: set[str] = set()
+    for search in events["archive read"]:
+        latest: dict[tuple[str, str], float] = collections.defaultdict(float)
+        for promise, claim, through in claims:
+            if claim["t"] < search["t0"]:
+                latest[promise, claim["db"]] = max(latest[promise, claim["db"]], through)
+        seen |= search["found"].keys()
+        for (promise, db), through in latest.items():
+            for marker in markers[db]:
+                deleted = marker["deleted"] or math.inf
+                if marker["id"] not in seen or deleted + CLOCK_SLACK_S >= through:
+                    continue
+                hearing.checked(promise, "markers that the archive once had")
+                if name := search["found"].get(marker["id"]):
+                    hearing.broken(promise, (
+                        f"{marker['what']} of {db}, removed at {hearing.at(marker['t'])}, is in"
+                        f" {name} at {hearing.at(search['t0'])}, though the archive was said to be"
+                        f" purged through {hearing.at(through)}"))

@@ -93,12 +93,19 @@ def purging(hearing: Hearing) -> None:
 
 def never_falls(hearing: Hearing, db: str, claims: list[Event]) -> None:
     """Of two reports, one after the other. With etcd away a report may have an older record, and
-    a lost catalog may take the latest notes with it."""
-    shown = [one for one in claims if one.get("last_proved")]
+    a lost catalog may take the latest notes with it. A rewind gives the name to another database,
+    and `purges` goes on listing the one that it dropped."""
+    rewinds = [one for one in hearing.events["command"]
+               if one["words"][:3] == ["db", "rewind", db]]
+    shown = [one for one in claims
+             if one.get("last_proved") and not (rewinds and one.get("dropped"))]
     for earlier, later in itertools.pairwise(shown):
         before, after = (one["last_proved"]["purged_through"] for one in (earlier, later))
         unsure = any(nodes_of(fault) & {"catalog", "clock", *ETCD}
                      for fault in hearing.faults_during(earlier["t0"], later["t"]))
+        # One that was killed may be finished by the cluster.
+        unsure |= any(one["t0"] <= later["t"] and (earlier["t0"] <= one["t"] or one["code"] != 0)
+                      for one in rewinds)
         if earlier["t"] < later["t0"] and after < before and not unsure:
             hearing.broken("P17", f"`last_proved` of {db} fell from {hearing.at(before)} to"
                            f" {hearing.at(after)} at {hearing.at(later['t'])}")
