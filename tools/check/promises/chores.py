@@ -89,12 +89,18 @@ class Operator:
                 chance, "db", "drop", db, "--yes", done_if=("no database", "no such")
             )
         ) and "still_held_by" in printed:
-            self.pen("dropped", db=db, t0=asked, but=printed["still_held_by"])
+            self.pen("dropped", db=db, t0=asked,
+                     but=printed["still_held_by"] + printed["elsewhere"]["namesake_hosts"])
             self.urgent.set()
-        if printed is not None and printed.get("still_held_by", True):
-            code, _, complaint = self.fleet.neap(
-                "db", "purge", db, "--wait", "--timeout", "60s", limit=PATIENCE_S
-            )
+        if printed is not None and (printed.get("still_held_by", True)
+                                    or printed["elsewhere"]["namesake_hosts"]):
+            end = time.time() + PATIENCE_S
+            while True:  # A command does not wait long for etcd before it begins.
+                code, _, complaint = self.fleet.neap(
+                    "db", "purge", db, "--wait", "--timeout", "60s", limit=PATIENCE_S
+                )
+                if "cannot read the catalog" not in complaint or time.time() > end:
+                    break
             if code == 0 or "no database" in complaint:
                 self.pen("dropped", db=db, t0=asked, but=[])
                 self.urgent.set()

@@ -3,9 +3,10 @@ import contextlib
 import hmac
 import pathlib
 import random
-import subprocess
 import time
 from typing import Any
+
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from . import sweeper, tenants, wire
 from .chores import Operator
@@ -21,7 +22,6 @@ class Copies:
         self.folder = pathlib.Path(self.fleet.scratch, "archive")
         self.key_file = pathlib.Path(self.fleet.scratch, "archive.key")
         self.archiving = False
-        self.decrypted: dict[tuple[str, bytes], set[str]] = {}
 
     def start_the_archive(self) -> None:
         def has_snapshots() -> bool:
@@ -99,24 +99,19 @@ class Copies:
         self.pen("archive searched", t0=began, keep=LAST_KEEP_S, found=found)
 
     def _markers(self) -> dict[str, str]:
-        """Each with an object that has it."""
-        objects = {}
+        """Each with an object that has it. It decrypts as docs/formats/archive.md says, and GCM is
+        CTR from the count of 2."""
+        key, found, in_the_clear = bytes.fromhex(self.key_file.read_text()), {}, set()
         for path in self.folder.glob("*/*/**/*"):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                objects[str(path.relative_to(self.folder))] = path.read_bytes()
-        return {marker: name for name, sealed in objects.items()
-                for marker in self._markers_in(name, sealed)}
-
-    def _markers_in(self, name: str, sealed: bytes) -> set[str]:
-        """Decrypts as docs/formats/archive.md says. GCM is CTR from the count of 2."""
-        if (version := (name, sealed[-16:])) not in self.decrypted:
-            key = bytes.fromhex(self.key_file.read_text())
-            own = hmac.digest(key, name.partition(".")[0].encode(), "sha256")
-            self.decrypted[version] = found = sweeper.markers_in(subprocess.run(
-                ["openssl", "enc", "-d", "-aes-256-ctr", "-K", own.hex(),
-                 "-iv", sealed[3:15].hex() + "00000002"],
-                input=sealed[15:-16], capture_output=True, check=True).stdout)
-            if found:
-                self.pen.probe("T14", not found & sweeper.markers_in(sealed),
-                               f"{name} has its markers in the clear", "objects with markers")
-        return self.decrypted[version]
+                if len(sealed := path.read_bytes()) > 31:
+                    name = str(path.relative_to(self.folder))
+                    own = hmac.digest(key, name.partition(".")[0].encode(), "sha256")
+                    cipher = Cipher(algorithms.AES(own), modes.CTR(sealed[3:15] + b"\0\0\0\2"))
+                    found |= dict.fromkeys(
+                        sweeper.markers_in(cipher.decryptor().update(sealed[15:-16])), name)
+                    in_the_clear |= sweeper.markers_in(sealed)
+        if found:
+            self.pen.probe("T14", not found.keys() & in_the_clear,
+                           "the archive shows no marker until it is decrypted", "searches")
+        return found

@@ -4,8 +4,11 @@ import threading
 import time
 from typing import Any
 
+from . import sweeper, wire
 from .fleet import until
 from .ledgers import Ledgers
+
+MARKED = -1  # A key that is no entry of a ledger.
 
 
 class Rewinds:
@@ -17,6 +20,8 @@ class Rewinds:
             return
         db, stop = f"undone.{next(self.operator.serial)}", threading.Event()
         self.ledgers.create(chance, db, chance.choice((0, 3)))
+        marker, written = sweeper.new_marker(), time.time()
+        planted = wire.Roamer(db).ask("SET", MARKED, marker)["out"] == "ok"
         writer = threading.Thread(target=self.ledgers.write,
                                   args=(db, random.Random(chance.random()), stop))
         writer.start()
@@ -31,7 +36,21 @@ class Rewinds:
             if self.operator.insist(chance, "db", "rewind", db, "--to", f"{rewound['undo_to']:.6f}",
                                     "--yes", promise="C16"):
                 self.pen("rewound", db=db, **rewound, numbers=numbers, undone=self.ledgers.read(db))
+                if planted and wire.Roamer(db).insist([["DEL", MARKED]]):
+                    self.pen("marker", db=db, id=sweeper.name_of(marker), what="a value",
+                             way="DEL after a rewind", written=written, deleted=time.time())
+                    self._purge(db)
         self.operator.drop(chance, db)
+
+    def _purge(self, db: str) -> None:
+        """A host that missed the rewind still has the database that it replaced."""
+        self.operator.fleet.neap("db", "purge", db, limit=5)
+        for _ in range(5):
+            asked = time.time()
+            if shown := self.operator.fleet.ask("db", "show", db, limit=5):
+                sweeper.note_claim(self.pen, shown, asked, "db show")
+                self.operator.urgent.set()
+            time.sleep(0.3)
 
     def _rewind(self, db: str, chance: random.Random) -> Any:
         if not until(lambda: db in self.ledgers.archived(), 90, 0.5):
