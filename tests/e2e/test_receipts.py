@@ -30,7 +30,7 @@ def test_a_receipt_names_what_was_not_reached_and_is_checked_with_no_cluster(
     reached, _, unreached = verify(receipt, cluster.authority).stdout.partition("did not reach")
     assert all(host in reached and host in written for host in cluster.names("host"))
     assert "staging" in unreached and str(tmp_path / "nightly") in unreached
-    assert "one machine's clock" in unreached
+    assert "on one machine. The times are by this machine's clock" in unreached
     as_json = neap("receipt", "verify", receipt, "--ca", cluster.authority, "--json").stdout
     assert json.loads(as_json)["text"].startswith(reached)
     subprocess.run(["openssl", "cms", "-verify", "-in", receipt, "-CAfile", cluster.authority,

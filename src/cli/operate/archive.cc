@@ -225,6 +225,7 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
 }
 
 Task<Result<Outcome>> Restore(admin::Cluster& cluster, const RestoreOptions& options) {
+  NEAP_CO_TRY(co_await admin::CheckSettingsNotLost(cluster));
   admin::SiteRestore request{.names = options.names};
   NEAP_CO_LET(request.store,
               (IsBucket(options.from) ? InBucket : InFolder)(options.from, options.endpoint));
