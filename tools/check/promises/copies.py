@@ -101,7 +101,8 @@ class Copies:
     def _markers(self) -> dict[str, str]:
         """Each with an object that has it. It decrypts as docs/formats/archive.md says, and GCM is
         CTR from the count of 2."""
-        key, found, in_the_clear = bytes.fromhex(self.key_file.read_text()), {}, set()
+        key, in_the_clear = bytes.fromhex(self.key_file.read_text()), set()
+        found: dict[str, str] = {}
         for path in self.folder.glob("*/*/**/*"):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError):
                 if len(sealed := path.read_bytes()) > 31:

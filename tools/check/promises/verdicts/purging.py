@@ -93,12 +93,11 @@ def purging(hearing: Hearing) -> None:
 
 def never_falls(hearing: Hearing, db: str, claims: list[Event]) -> None:
     """Of two reports, one after the other. With etcd away a report may have an older record, and
-    a lost catalog may take the latest notes with it. A rewind gives the name to another database,
-    and `purges` goes on listing the one that it dropped."""
+    a lost catalog may take the latest notes with it. A rewind gives the name to another database.
+    `purges` may list several dropped ones of a name, so those are left out."""
     rewinds = [one for one in hearing.events["command"]
                if one["words"][:3] == ["db", "rewind", db]]
-    shown = [one for one in claims
-             if one.get("last_proved") and not (rewinds and one.get("dropped"))]
+    shown = [one for one in claims if one.get("last_proved") and not one.get("dropped")]
     for earlier, later in itertools.pairwise(shown):
         before, after = (one["last_proved"]["purged_through"] for one in (earlier, later))
         unsure = any(nodes_of(fault) & {"catalog", "clock", *ETCD}
