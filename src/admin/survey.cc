@@ -25,7 +25,7 @@ constexpr std::size_t kHostsAtOnce = 32;
 
 template <class Message, class NodeView, class Reply>
 Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views,
-                       Reply NodeView::*reply) {
+                       Reply NodeView::* reply) {
   for (const NodeName& name : cluster.Names(role)) {
     const catalog::Node& node = cluster.nodes().at(name);
     if (role == Role::kHost || !node.draining) views.push_back({node});

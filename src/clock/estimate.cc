@@ -10,7 +10,7 @@ namespace neap::clock {
 namespace {
 
 // The highest two of the clocks' readings, at one of their ends.
-std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Reading::*end) {
+std::pair<Instant, Instant> Highest(std::span<const Reading> clocks, Instant Reading::* end) {
   std::pair highest(Instant::min(), Instant::min());
   for (const Reading& clock : clocks) {
     highest.second = std::max(highest.second, std::min(highest.first, clock.*end));

@@ -237,7 +237,7 @@ bool CouldBeFurtherApart(const FleetMap& map, const FleetMap::Database& database
   for (auto each = database.wanted.begin(); each != database.wanted.end(); ++each) {
     const Host& host = map.hosts()[*each];
     if (host.SiblingsOf(database.whole).replicas > 1) return true;
-    const auto first_in = [&](std::uint32_t Host::*label) {
+    const auto first_in = [&](std::uint32_t Host::* label) {
       return std::none_of(database.wanted.begin(), each, [&](HostIndex earlier) {
         return map.hosts()[earlier].*label == host.*label;
       });

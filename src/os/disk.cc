@@ -68,7 +68,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
         opened_(std::move(opened)),
         root_(std::move(root)),
         name_(std::move(name)) {
-    struct stat status {};
+    struct stat status{};
     if (!read_only_ || fstat(descriptor_.get(), &status) != 0) return;
     counted_bytes_ = status.st_size;
     open_bytes += counted_bytes_;
@@ -79,7 +79,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   ~File() override {
     open_bytes -= counted_bytes_;
     direct_ = {};
-    struct stat status {};
+    struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
     auto last = std::make_shared<Descriptor>(std::move(descriptor_));
     threads_.removals.Submit([last] { *last = {}; }, [] {});
@@ -94,7 +94,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   Task<std::optional<Bytes>> TryRead(io::Runtime& loop, std::uint64_t offset,
                                      std::size_t size) override {
     const Tried tried = co_await ReadInRing(dynamic_cast<Runtime&>(loop), offset, size);
-    co_return tried&&* tried ? std::optional(**tried) : std::nullopt;
+    co_return tried && *tried ? std::optional(**tried) : std::nullopt;
   }
 
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
@@ -127,7 +127,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   Task<std::uint64_t> Cut(std::uint64_t bytes) override {
     return threads_.removals.Await([self = shared_from_this(), bytes]() -> std::uint64_t {
       const int file = self->descriptor_.get();
-      struct stat status {};
+      struct stat status{};
       if (fstat(file, &status) != 0 || status.st_nlink > 0 || !self->OpenOnlyHere()) return 0;
       const std::uint64_t size = status.st_size;
       // A cut inside a page would have the rest of that page written as zeros.
@@ -243,7 +243,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     if (!direct_) return;
     std::size_t unit = kPageBytes;
 #ifdef STATX_DIOALIGN
-    struct statx status {};
+    struct statx status{};
     if (statx(direct_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
         status.stx_dio_offset_align != 0) {
       unit = status.stx_dio_offset_align;
@@ -258,7 +258,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     // A second descriptor that stayed open would keep Cut from freeing anything.
     const Descriptor passing = read_only_ ? Descriptor() : Reopen();
     const Descriptor& direct = direct_unit_ != 0 ? direct_ : passing;
-    struct stat status {};
+    struct stat status{};
     if (!direct || fstat(direct.get(), &status) != 0) return std::nullopt;
     if (std::cmp_greater_equal(offset, status.st_size)) return Bytes();
     size = std::min<std::uint64_t>(size, status.st_size - offset);
@@ -415,7 +415,7 @@ class Disk final : public io::Disk {
   Task<Result<io::DiskSpace>> Space() override {
     return threads_.names.Await(
         [root = locked_.root->folder().path().native()]() -> Result<io::DiskSpace> {
-          struct statvfs status {};
+          struct statvfs status{};
           if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
           return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
                                status.f_favail, status.f_files};

@@ -11,13 +11,13 @@ namespace neap::os {
 
 std::uint64_t BootId() {
   const Result<std::string> boot = ReadFile("/proc/sys/kernel/random/boot_id");
-  struct stat network {};
+  struct stat network{};
   return boot && stat("/proc/self/ns/net", &network) == 0 ? Checksum(*boot, network.st_ino) : 0;
 }
 
 std::uint64_t PlaceOf(const std::filesystem::path& folder) {
-  struct statx status {};
-  struct statvfs system {};
+  struct statx status{};
+  struct statvfs system{};
   if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
       statvfs(folder.c_str(), &system) != 0) {
     return 0;

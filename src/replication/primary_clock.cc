@@ -196,9 +196,12 @@ bool PrimaryClock::JustSteppedBack() {
   Witnesses witnesses(context_.links, now);
   witnesses.Complete();
   return now - *behind_since_ < kPeersHeard ||
-         std::ranges::any_of(witnesses.clocks(), [gone_by](const clock::Reading& other) {
-           return other.earliest + clock::kSlack < gone_by && other.latest > other.earliest + 1s;
-         });
+         std::ranges::any_of(
+             witnesses.clocks(),
+             [gone_by](const clock::Reading& other) {
+               return other.earliest + clock::kSlack < gone_by &&
+                      other.latest > other.earliest + 1s;
+             });
 }
 
 void PrimaryClock::Conclude(const clock::Look& look) {

@@ -274,9 +274,8 @@ class UnfinishedSalvage : public SalvagedCollections {
       if (!rig_.Do(0, {"ZREM", "zset", Member(i)}).starts_with('-')) removed.push_back(i);
     }
     Finish();
-    return static_cast<int>(std::ranges::count_if(removed, [this](int i) {
-      return rig_.Do(0, {"ZSCORE", "zset", Member(i)}) != "(nil)";
-    }));
+    return static_cast<int>(std::ranges::count_if(
+        removed, [this](int i) { return rig_.Do(0, {"ZSCORE", "zset", Member(i)}) != "(nil)"; }));
   }
 
   // As a salvage leaves the stream once it has mended its pages, and before it mends its groups.

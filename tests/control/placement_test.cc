@@ -82,7 +82,7 @@ class PlacementTest : public testing::Test {
     return most;
   }
 
-  [[nodiscard]] std::size_t CountSharing(std::uint32_t FleetMap::Host::*label) const {
+  [[nodiscard]] std::size_t CountSharing(std::uint32_t FleetMap::Host::* label) const {
     return std::ranges::count_if(map.databases(), [&](const auto& entry) {
       std::set<std::uint32_t> labels;
       for (const HostIndex host : entry.second.wanted) labels.insert(map.hosts()[host].*label);

@@ -50,9 +50,7 @@ class BusyQueue : public testing::Test {
     const auto on_reply = [this](const redis::Reply& reply) {
       taken_ += reply.kind != Kind::kNull;
     };
-    while (count-- > 0)
-      workers_.Spawn(Repeat(
-          host, [pop] { return pop; }, on_reply));
+    while (count-- > 0) workers_.Spawn(Repeat(host, [pop] { return pop; }, on_reply));
     world_.RunFor(500ms);
   }
   void StartProducers(int count, const Command& push, std::size_t host = kForwarder) {

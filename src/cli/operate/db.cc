@@ -54,8 +54,8 @@ Task<Result<Outcome>> Create(admin::Cluster& cluster, const CreateOptions& optio
   std::vector<admin::Created> created;
   const Result<> result = co_await admin::CreateDatabases(cluster, request, created);
   if (created.empty()) NEAP_CO_TRY(result);
-  std::ranges::sort(
-      created, {}, [](const admin::Created& one) -> auto& { return one.record.name; });
+  std::ranges::sort(created, {},
+                    [](const admin::Created& one) -> auto& { return one.record.name; });
 
   Json json = Json::array();
   Table table({"NAME", "PRIMARY", "CLIENT ADDRESS", "PASSWORD"});

@@ -236,8 +236,7 @@ void Nemesis::Limp(Node& host) {
     sim::Latency& sync = AnyDisk(host).conditions().sync_latency;
     sync.spike_chance = 1;
     sync.spike = 2 * drag;
-    Inflict(
-        host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
+    Inflict(host.name() + " has a slow disk", [&sync] { sync.spike_chance = 0; }, kLeast);
   } else if (part == 1) {
     sim::Network::Conditions& conditions = machine.network().conditions();
     if (persistent_ || random_.Chance(0.5)) {
@@ -247,13 +246,11 @@ void Nemesis::Limp(Node& host) {
     } else {
       conditions.narrow_bytes_per_s = 8 * kKiB / ToSeconds(drag);
     }
-    Inflict(
-        host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
+    Inflict(host.name() + " has a slow network", [&conditions] { conditions = {}; }, kLeast);
   } else if (!persistent_ || alone_) {  // An inquest could not tell it from a pause.
     const auto cured = std::make_shared<bool>();
     Stutter(machine.runtime(), drag, cured);
-    Inflict(
-        host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
+    Inflict(host.name() + " has a slow processor", [cured] { *cured = true; }, kLeast);
   }
 }
 
