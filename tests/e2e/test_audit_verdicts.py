@@ -59,6 +59,7 @@ def test_what_was_last_proved_may_not_fall():
     first = claim(20, last_proved=(20, 15))
     assert verdict("P17", first, claim(21, last_proved=(20, 15))) == "held"
     assert verdict("P17", first, claim(21, last_proved=(18, 14))) == "BROKEN"
+    assert verdict("P17", first, claim(21)) == "BROKEN"
 
 
 def test_unless_a_rewind_has_given_the_name_to_another_database():

@@ -1,5 +1,4 @@
 """Whether any marker outlasted a claim of purging, or its deadline."""
-import itertools
 import math
 import re
 from collections.abc import Iterator
@@ -92,24 +91,26 @@ def purging(hearing: Hearing) -> None:
 
 
 def never_falls(hearing: Hearing, db: str, claims: list[Event]) -> None:
-    """Of two reports, one after the other. With etcd away a report may have an older record, and
-    a lost catalog may take the latest notes with it. A rewind gives the name to another database.
-    `purges` may list several dropped ones of a name, so those are left out."""
-    rewinds = [one for one in hearing.events["command"]
-               if one["words"][:3] == ["db", "rewind", db]]
-    shown = [one for one in claims if one.get("last_proved") and not one.get("dropped")]
-    for earlier, later in itertools.pairwise(shown):
-        before, after = (one["last_proved"]["purged_through"] for one in (earlier, later))
-        unsure = any(nodes_of(fault) & {"catalog", "clock", *ETCD}
-                     for fault in hearing.faults_during(earlier["t0"], later["t"]))
-        # One that was killed may be finished by the cluster.
-        unsure |= any(one["t0"] <= later["t"] and (earlier["t0"] <= one["t"] or one["code"] != 0)
-                      for one in rewinds)
-        if earlier["t"] < later["t0"] and after < before and not unsure:
-            hearing.broken("P17", f"`last_proved` of {db} fell from {hearing.at(before)} to"
-                           f" {hearing.at(after)} at {hearing.at(later['t'])}")
-    if len(shown) > 1:
-        hearing.checked("P17", "readings", len(shown))
+    """Of two reports, one after the other, and not to `null` either. With etcd away a report may
+    have an older record, and a lost catalog may take the latest notes with it. After a drop or a
+    rewind the name may be another database's, and `purges` may list several dropped ones of it."""
+    renamings = [one for one in hearing.events["command"]
+                 if one["words"][:3] in (["db", "rewind", db], ["db", "drop", db])]
+    earlier: Event | None = None
+    for later in (one for one in claims if one.get("proved") and not one.get("dropped")):
+        after = (later["last_proved"] or {}).get("purged_through", -math.inf)
+        if earlier and earlier["t"] < later["t0"]:
+            hearing.checked("P17", "readings")
+            unsure = any(nodes_of(fault) & {"catalog", "clock", *ETCD}
+                         for fault in hearing.faults_during(earlier["t0"], later["t"]))
+            # One that was killed may be finished by the cluster.
+            unsure |= any(one["t0"] <= later["t"] and (one["code"] != 0 or earlier["t0"] < one["t"])
+                          for one in renamings)
+            if after < (before := earlier["last_proved"]["purged_through"]) and not unsure:
+                hearing.broken("P17", f"`last_proved` of {db} fell from {hearing.at(before)} to"
+                               f" {hearing.at(after)} at {hearing.at(later['t'])}")
+        if later["last_proved"]:
+            earlier = later
 
 
 def judge_sighting(hearing: Hearing, claims: Claims, outages: Outages, sighting: Event,
