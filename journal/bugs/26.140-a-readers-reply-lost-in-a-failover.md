@@ -21,5 +21,12 @@ So the next primary ran it afresh. It got more entries than Redis would give, or
 
 The test is unchanged. Nobody but its author has tried to break this fix.
 
-**26.141 is open:** the two that are left, seeds 80 and 618. In each, the primary fails while several of a group's consumers wait on two streams, and one is given a later entry than its turn was for.
-It was not traced, and it is not known whether 0.5 has it. A test that named such a seed would change with any edit, so it has no expected failure.
+## 26.141: a consumer passed an earlier one
+
+The two seeds that were left seemed to be about the failover too. A trace of seed 618 showed that the failover had ended before the first entry was added.
+
+A consumer gives way to earlier ones for 40 ms, and that was counted from when its try first gave way. One that waits on two streams can give way at the first, then at the second, and then at the first again for a newer entry. Little of its time was then left, so it passed a consumer whose host was 12 ms away.
+
+**Fix.** The 40 ms count from when the key last became ready, up to 0.5 s in all. All 800 seeds pass. `Consumers.KeepTheirOrderThoughOneHasWaitedThroughEarlierEntries` fails without it.
+
+The first try worked the limit out once, before waiting, and so missed an entry that came during the wait. The first two versions of the test showed nothing of the bug: one failed only where a host was too far for any 40 ms, and the other's pipeline held the second stream's entry back.

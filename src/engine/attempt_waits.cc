@@ -123,13 +123,19 @@ Task<> Attempt::AwaitTurn(FamilyIndex family, std::string_view key, Instant sinc
   const auto obstacle = [&] { return sleepers_.lines().AheadOf(place); };
   const Lines::Client* const client = sleepers_.lines().Find(since);
   if (barged_ || client == nullptr || !sleepers_.lines().IsReady(place.key)) co_return;
-  const Duration most = sleepers_.PrecedenceAmong(client->role);
+  const Duration for_each_turn = sleepers_.PrecedenceAmong(client->role);
   // It must not keep others waiting at one key while it waits for them at the next.
   if (const auto last = std::exchange(looking_at_, place)) {
     if (Outdated()) co_return;
     sleepers_.OnLooked(*last);
   }
-  co_await AwaitWay(obstacle, most, /*afresh=*/true);
+  // Those before it get their time whenever the key becomes ready, however long it has waited.
+  for (Duration given{};;) {
+    const Uptime turn = std::max(GivingWaySince(), sleepers_.lines().ReadySince(place.key));
+    const Duration most = std::min(kPrecedence, turn - GivingWaySince() + for_each_turn);
+    if (most <= std::exchange(given, most)) co_return;
+    co_await AwaitWay(obstacle, most, /*afresh=*/true);
+  }
 }
 
 bool Attempt::MustGiveWayAgain() {

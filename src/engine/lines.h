@@ -105,6 +105,10 @@ class Lines {
   // Whether some client waits for the key, or would move an element there.
   [[nodiscard]] bool Awaited(KeyHash key) const;
   [[nodiscard]] bool IsReady(KeyHash key) const { return ready_.contains(key); }
+  // The least time, if it is not ready or was so at the last primary.
+  [[nodiscard]] Uptime ReadySince(KeyHash key) const {
+    return IsReady(key) ? ready_.at(key).turn.logged : Uptime::min();
+  }
   // The streams with consumers that a range delete may remove.
   [[nodiscard]] std::vector<KeyHash> StreamsIn(const Write& range) const;
   // The longest waiting first.

@@ -177,6 +177,34 @@ TEST_F(Consumers, AnEntryWakesOnlyTheFirstFewOfEachGroup) {
   EXPECT_EQ(client_.Receive(200ms), "1");
 }
 
+// 26.141: the last waits for others at each of its streams, and then again at the first.
+TEST_F(Consumers, KeepTheirOrderThoughOneHasWaitedThroughEarlierEntries) {
+  for (int delay = 8; delay <= 11; ++delay) {
+    cluster_.machine(3).network().conditions().latency = {delay * 1ms, delay * 1ms};
+    client_.Do({"FLUSHDB"});
+    for (const char* key : {"s", "t"}) client_.Do({"XGROUP", "CREATE", key, "g", "$", "MKSTREAM"});
+    std::list<Tenant> tenants;
+    const auto block = [&](std::size_t host, const Command& streams) -> Tenant& {
+      Command command{"XREADGROUP", "GROUP", "g", "c", "BLOCK", "1000", "STREAMS"};
+      command.insert(command.end(), streams.begin(), streams.end());
+      tenants.emplace_back(cluster_, laptop_, host).Send(command);
+      world_.RunFor(200ms);
+      return tenants.back();
+    };
+    Tenant& first = block(3, {"s", ">"});
+    Tenant& second = block(3, {"s", ">"});
+    Tenant& other = block(3, {"t", ">"});
+    Tenant& last = block(0, {"s", "t", ">", ">"});
+    client_.Do({"XADD", "s", "1-1", "f", "v"});
+    client_.Do({"XADD", "t", "2-1", "f", "v"});
+    client_.Do({"XADD", "s", "3-1", "f", "v"});
+    EXPECT_THAT(first.Receive(), HasSubstr("1-1")) << delay;
+    EXPECT_THAT(other.Receive(), HasSubstr("2-1")) << delay;
+    EXPECT_THAT(second.Receive(), HasSubstr("3-1")) << delay;
+    EXPECT_EQ(last.Receive(), "(nil)") << delay;
+  }
+}
+
 TEST_F(Consumers, AllAreServedIfThereIsEnough) {
   Pipeline(std::vector<Command>(10, {"XADD", "s", "*", "f", "v"}));
   Block("a", 10);
