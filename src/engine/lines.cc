@@ -238,6 +238,16 @@ std::vector<Instant> Lines::YetToLook(KeyHash key, Role role, std::size_t most) 
   return clients;
 }
 
+std::vector<Instant> Lines::FirstOfEachGroup(KeyHash key, std::size_t most) const {
+  std::map<KeyHash, std::size_t> counts;
+  std::vector<Instant> first;
+  for (const Instant since : YetToLook(key, Role::kConsumer, SIZE_MAX)) {
+    const auto group = groups_.find(since);
+    if (group == groups_.end() || ++counts[group->second] <= most) first.push_back(since);
+  }
+  return first;
+}
+
 std::vector<std::size_t> Lines::ReadyFor(Instant since, std::span<const KeyHash> keys) const {
   std::vector<std::pair<const Turn*, std::size_t>> turns;
   const Client* const client = Find(since);

@@ -115,6 +115,8 @@ class Lines {
   [[nodiscard]] std::vector<Instant> FirstInLine(KeyHash key, Role role, std::size_t most) const;
   // Those of a role that have yet to look at the key, the longest waiting first.
   [[nodiscard]] std::vector<Instant> YetToLook(KeyHash key, Role role, std::size_t most) const;
+  // The same for the first so many consumers of each group, and all whose group is unknown.
+  [[nodiscard]] std::vector<Instant> FirstOfEachGroup(KeyHash key, std::size_t most) const;
   // The indexes of the keys that a client has yet to look at, in the order that they are served.
   [[nodiscard]] std::vector<std::size_t> ReadyFor(Instant since,
                                                   std::span<const KeyHash> keys) const;

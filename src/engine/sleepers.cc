@@ -270,9 +270,22 @@ void Sleepers::WakeConsumers(KeyHash key) {
   if (first.empty()) return;
   const auto vigil = vigils_.find(AnyPlaceOf(first.front()));
   if (vigil != vigils_.end() && vigil->second->stays) return vigil->second->Wake();
-  for (const Instant since : lines_.YetToLook(key, Role::kConsumer, SIZE_MAX)) {
+  for (const Instant since : lines_.FirstOfEachGroup(key, kTakersAtOnce)) {
     Wake(vigils_, AnyPlaceOf(since));
   }
+  consumers_left_.insert(key);
+  if (!standby_.pending()) standby_.Set(kStandby, [this] { WakeOtherConsumers(); });
+}
+
+void Sleepers::WakeOtherConsumers() {
+  std::erase_if(consumers_left_, [this](KeyHash key) {
+    if (lines_.ReadySince(key) + kStandby > runtime_.Now()) return false;
+    for (const Instant since : lines_.YetToLook(key, Role::kConsumer, SIZE_MAX)) {
+      Wake(vigils_, AnyPlaceOf(since));
+    }
+    return true;
+  });
+  if (!consumers_left_.empty()) standby_.Set(kStandby, [this] { WakeOtherConsumers(); });
 }
 
 void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {

@@ -68,7 +68,7 @@ class Sleepers {
   // Where a transaction must wait now, if anywhere.
   using Obstacle = absl::FunctionRef<std::optional<Lines::Place>()>;
 
-  explicit Sleepers(io::Runtime& runtime) : runtime_(runtime), sweep_(runtime), summons_(runtime) {}
+  explicit Sleepers(io::Runtime& runtime) : runtime_(runtime) {}
 
   // Each is later than the last, so that it names one client, and is its place in the order. So it
   // may be well after `now`, if the clock has been set back while clients waited.
@@ -129,9 +129,11 @@ class Sleepers {
   void ForgetUnseen(const Write& write, KeyHash key);
   // Wakes the readers and consumers that have yet to look at that key, and its first taker.
   void WakeAt(KeyHash key);
-  // All that have yet to look, since any may be of another group, or behind one whose host has
-  // gone. But the first goes alone if it is here, as it may spare the rest of its group the trip.
+  // The first few of each group, or the very first alone if it is here: one that finds nothing
+  // spares the rest of its group the trip.
   void WakeConsumers(KeyHash key);
+  // All that still have to look after a while, since they may be behind a host that has gone.
+  void WakeOtherConsumers();
   // Wakes whoever's turn has come at that key. Of its takers, it wakes the first so many.
   void Review(KeyHash key, std::size_t takers);
   void ExpectBack(Instant since);
@@ -153,8 +155,10 @@ class Sleepers {
   std::map<KeyHash, Uptime> expected_pushes_;  // And since when.
   Instant last_wait_{};
   Demand demand_;
-  io::Timer sweep_;
-  io::Timer summons_;
+  std::set<KeyHash> consumers_left_;  // Streams at which only some have been woken.
+  io::Timer standby_{runtime_};
+  io::Timer sweep_{runtime_};
+  io::Timer summons_{runtime_};
 };
 
 }  // namespace neap::engine
