@@ -203,6 +203,9 @@ Task<Result<>> Host::Serve() {
     co_await probation_.Begin(disk);
     co_await RecallLeaps(replicas_, disk);
     scope_.Spawn(StoreLeaps(replicas_.context(), disk));
+    for (const replication::Context& other : std::ranges::subrange(sound + 1, folders.end())) {
+      if (!other.failure) scope_.Spawn(RemoveLeapsDraft(runtime_, volumes_.of(other).disk));
+    }
   }
   scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));

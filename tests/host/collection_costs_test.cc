@@ -177,6 +177,30 @@ TEST_F(Consumers, AnEntryWakesOnlyTheFirstFewOfEachGroup) {
   EXPECT_EQ(client_.Receive(200ms), "1");
 }
 
+// 14.5
+TEST_F(Consumers, AnEntryCostsNoMoreIfManyAreIdle) {
+  const auto link = cluster_.replicas(3).context().links.To(cluster_.Record().config.primary);
+  const auto bytes_for_an_entry = [&] {
+    world_.RunFor(200ms);
+    const std::uint64_t before = link->carried_bytes();
+    client_.Do({"XADD", "s", "*", "f", "v"});
+    world_.RunFor(100ms);
+    return link->carried_bytes() - before;
+  };
+  Block("a", 40);
+  const std::uint64_t few = bytes_for_an_entry();
+  Block("a", 360);
+  EXPECT_LT(bytes_for_an_entry(), 2 * few);
+}
+
+TEST_F(Consumers, OneIsServedSoonBehindManyAtAFrozenHost) {
+  Block("a", 100);
+  Block("a", 1, 2);
+  cluster_.machine(3).runtime().Pause();
+  const std::string id = client_.Do({"XADD", "s", "*", "f", "v"});
+  EXPECT_THAT(consumers_.back().Receive(100ms), HasSubstr(id));
+}
+
 // 26.141: the last waits for others at each of its streams, and then again at the first.
 TEST_F(Consumers, KeepTheirOrderThoughOneHasWaitedThroughEarlierEntries) {
   for (int delay = 8; delay <= 11; ++delay) {

@@ -101,6 +101,17 @@ class FoldersWithASpareHost : public Folders {
   FoldersWithASpareHost() : Folders(4) {}
 };
 
+// 27.2: it keeps that list in the second while it does without the first.
+TEST_F(Folders, NoHalfWrittenListOfTheClocksStepsStaysInTheSecond) {
+  const std::string part = "neap-clock-leaps.part";
+  cluster.machine(0).Kill();
+  sim::Disk::Image image = disk(1).TakeImage();
+  image.files[part] = "cut off";
+  disk(1).Restore(image);
+  Restart({0, 1});
+  EXPECT_FALSE(disk(1).TakeImage().files.contains(part));
+}
+
 TEST_F(Folders, EachHasItsOwnReplicasAndLogInWhicheverOrderTheyAreNamed) {
   for (const auto& order : {std::vector<std::size_t>{1, 0}, {0, 1}}) {
     Restart(order);

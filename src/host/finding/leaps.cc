@@ -13,6 +13,8 @@ namespace {
 constexpr const char* kPath = "neap-clock-leaps";
 constexpr Duration kLookEvery = 1s;
 
+std::string DraftPath() { return fmt::format("{}{}", kPath, files::kPartSuffix); }
+
 struct Stored {
   std::uint64_t boot = 0;
   clock::Leaps leaps;
@@ -72,9 +74,13 @@ Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
   }
 }
 
+Task<> RemoveLeapsDraft(io::Runtime& runtime, io::Disk& disk) {
+  while (!co_await files::RemoveIfThere(disk, DraftPath())) co_await io::Sleep(runtime, kLookEvery);
+}
+
 Task<> StoreLeaps(const replication::Context& context, io::Disk& disk) {
   replication::Links& links = context.links;
-  const std::string part = fmt::format("{}{}", kPath, files::kPartSuffix);
+  const std::string part = DraftPath();
   std::vector<std::string> paths{kPath, part};
   const auto read = co_await disk.ReadFiles(std::move(paths));
   std::optional<clock::Leaps> stored;

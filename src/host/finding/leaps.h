@@ -11,5 +11,7 @@ namespace neap::host {
 Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk);
 // Never returns.
 Task<> StoreLeaps(const replication::Context& context, io::Disk& disk);
+// For each other data folder, which an earlier start may have used.
+Task<> RemoveLeapsDraft(io::Runtime& runtime, io::Disk& disk);
 
 }  // namespace neap::host

@@ -113,6 +113,8 @@ class Cluster {
   static constexpr const char* kCopyPeer = "copy:7402";
   bool copy_runs = false;  // Or the host that it is a copy of has yet to restart.
   int catalog_losses = 0;
+  // By database: when its latest salvage ended, or the greatest time if that has yet to.
+  std::map<std::string, Duration> salvaged_until;
   bool catalog_lost = false;      // And not yet wholly rebuilt.
   Format format = kNewestFormat;  // The latest that any node may have heard of.
 

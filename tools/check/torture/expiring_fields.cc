@@ -37,13 +37,15 @@ constexpr std::string_view kDumpBack = R"(
 class Writer {
  public:
   Writer(Cluster& cluster, std::string key)
-      : world_(cluster.world()),
+      : cluster_(cluster),
+        world_(cluster.world()),
         runtime_(cluster.outside().runtime()),
         client_(runtime_, cluster.outside().network(), cluster.AnyHost().record.client),
         key_(std::move(key)) {}
 
   Task<Result<>> Run(Tenant tenant) {
     NEAP_CO_TRY(co_await client_.LogIn(tenant.name, tenant.password, kPatience));
+    database_ = tenant.name;
     for (int step = 0; step < kStepsForAKey; ++step) {
       NEAP_CO_TRY(co_await Write(std::to_string(step)));
       co_await io::Sleep(runtime_, runtime_.random().Between(0ms, kMostPause));
@@ -73,9 +75,13 @@ class Writer {
   }
 
   Task<Result<redis::Reply>> Receive() {
+    const Duration asked = world_.elapsed();
     NEAP_CO_LET(redis::Reply reply, co_await client_.Receive(kPatience));
     if (reply.outcome_unknown()) co_return Fail(ErrorKind::kUnknown, "{}", reply.text);
-    if (reply.text.find("members may have been given up") != std::string::npos)
+    if (reply.text.find("members may have been given up") == std::string::npos) co_return reply;
+    // A salvage that has yet to finish has that said on purpose.
+    const auto salvage = cluster_.salvaged_until.find(database_);
+    if (salvage == cluster_.salvaged_until.end() || salvage->second < asked)
       co_return Wrong("seems to have lost some", reply.text);
     co_return reply;
   }
@@ -145,10 +151,12 @@ class Writer {
     return {};
   }
 
+  Cluster& cluster_;
   sim::World& world_;
   io::Runtime& runtime_;
   redis::Client client_;
   std::string key_;
+  std::string database_;
   std::map<std::string, Field> fields_;  // Those that it may still have.
 };
 

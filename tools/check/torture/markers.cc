@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/rare.h"
+#include "files/common.h"
 #include "purge/holders.h"
 #include "redis/client.h"
 
@@ -23,8 +24,11 @@ constexpr std::size_t kSharedKeyBytes = 4;
 
 constexpr std::string_view kFiles = "files/";
 
-DbId OwnerOf(const std::string& path) {
-  return DbId{std::stoull(path.substr(kFiles.size(), 16), nullptr, 16)};
+// A probe's file has none, and so no excuse for holding a marker.
+std::optional<DbId> OwnerOf(const std::string& path) {
+  if (!path.starts_with(kFiles)) return std::nullopt;
+  const auto number = files::ParseName<1>(path.substr(kFiles.size(), 16));
+  return number ? std::optional(DbId{number->front()}) : std::nullopt;
 }
 
 Task<Result<>> Expect(Task<Result<redis::Reply>> call) {
@@ -139,12 +143,14 @@ Task<Result<>> Markers::PlantOne(const Tenant& tenant) {
 }
 
 bool Markers::IsAnothersFile(const std::string& path, const Deleted& marker) const {
-  return path.starts_with(kFiles) && WholeOf(OwnerOf(path)) != marker.database;
+  const std::optional<DbId> owner = OwnerOf(path);
+  return owner && WholeOf(*owner) != marker.database;
 }
 
 bool Markers::IsRestoredFile(const std::string& path) const {
-  if (restored_.empty() || !path.starts_with(kFiles)) return false;
-  const auto record = cluster_.Record(OwnerOf(path));
+  const std::optional<DbId> owner = OwnerOf(path);
+  if (restored_.empty() || !owner) return false;
+  const auto record = cluster_.Record(*owner);
   return record ? restored_.contains(record->name) : cluster_.catalog_losses > 0;
 }
 

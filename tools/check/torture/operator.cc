@@ -295,6 +295,7 @@ Task<Result<>> Operator::AddFamily(const Tenant& tenant) {
 
 // Some replica always has each file, however many reads fail. So this must give up nothing.
 Task<Result<>> Operator::Salvage(const Tenant& tenant) {
+  cluster_.salvaged_until[tenant.name] = Duration::max();
   NEAP_CO_LET(const engine::Salvaged salvaged,
               co_await desk_.Run("db salvage " + tenant.name,
                                  [&](Session& session) -> Task<Result<engine::Salvaged>> {
@@ -303,6 +304,7 @@ Task<Result<>> Operator::Salvage(const Tenant& tenant) {
                                    co_return co_await admin::SalvageFiles(session, tenant.name,
                                                                           lost);
                                  }));
+  cluster_.salvaged_until[tenant.name] = cluster_.world().elapsed();
   Rare<"torture: a database was salvaged">();
   if (salvaged.lost_bytes > 0) {
     Note(Fail(ErrorKind::kDamaged, "db salvage gave up a part of {}", tenant.name));
