@@ -136,7 +136,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 20.x | found in 0.4 |
 | 21.x to 24.x | found while those were being fixed |
 | 25.x | found in 0.5, and in the work that it had left out |
-| 26.x | found while those were being fixed |
+| 26.x, 27.x | found while those were being fixed, and in the merged work |
 
 ## Checking
 
