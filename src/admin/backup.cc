@@ -238,7 +238,7 @@ class Restoration {
     NEAP_CO_LET(original_, co_await RecordOf(cluster_, backup_.owner));
     if (original_ && original_->dropped && draft_.name == first().name && !backup_.source)
       draft_.id = MakeHeirId(backup_.index, cluster_.runtime().random());
-    NEAP_CO_TRY(co_await AskAboutOldExpiries());
+    NEAP_CO_TRY(co_await AskAboutBackup(cluster_, first().format, original_, draft_, ask_));
     const Instant moment = backup_.index.TimeOfDay();
     catalog::Backup note{draft_.settings.identity.phase_seed, first().name, backup_.place, moment};
     NEAP_CO_TRY(co_await CheckFiles(cluster_, backup_));
@@ -257,12 +257,6 @@ class Restoration {
     co_return co_await chosen_.Today();
   }
 
-  // Before format 4 the question is left to `upgrade --finish`, which may not wait for the record.
-  Task<Result<>> AskAboutOldExpiries() {
-    asked_ = cluster_.runtime().format() >= Format::kV4;
-    return AskAboutBackup(cluster_, first().format, original_, draft_, ask_);
-  }
-
   // A finished copy that refuses the operator's password is not what this run asks for.
   Task<Result<>> CheckSamePassword(const Database& finished) {
     catalog::PasswordChecker checker(cluster_.runtime());
@@ -278,7 +272,7 @@ class Restoration {
     host::Image image = index.image;
     // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
     if (index.format < Format::kV3) image.clock.emplace();
-    UploadTerms terms{.log = backup_.files[number]->log(), .expiries_asked = asked_};
+    UploadTerms terms{.log = backup_.files[number]->log()};
     // Partitions have no password until they all serve.
     if (!backup_.index.partitioning)
       terms.before_serving = [this, id] { return chosen_.Renew(id); };
@@ -289,8 +283,6 @@ class Restoration {
 
   Task<Result<Created>> CopyOne() {
     NEAP_CO_LET(Created copy, co_await BeginCopy(cluster_, draft_, source_));
-    if (!asked_ && cluster_.runtime().format() >= Format::kV4)
-      NEAP_CO_TRY(co_await AskAboutOldExpiries());
     NEAP_CO_TRY(co_await (copy.existed ? CheckSamePassword(copy.record)
                                        : PassOnAnswers(cluster_, draft_, copy.record)));
     NEAP_CO_TRY(co_await Upload(0, copy.record.id));
@@ -337,7 +329,6 @@ class Restoration {
   RestorePassword chosen_;
   Database draft_;
   std::optional<Database> original_;
-  bool asked_ = false;
 };
 
 }  // namespace

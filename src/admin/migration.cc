@@ -7,6 +7,7 @@
 #include <set>
 
 #include "catalog/layout.h"
+#include "catalog/machines.h"
 #include "catalog/old_format.h"
 
 namespace neap::admin {
@@ -99,6 +100,15 @@ Task<Result<bool>> AwaitsRebuild(catalog::Catalog& catalog) {
   co_return has_none;
 }
 
+// What `upgrade --finish` would refuse for, and only running hosts can mend. Empty if nothing.
+std::string FindObstacle(bool partial, const std::vector<Node>& nodes, const io::Consensus& etcd) {
+  if (partial) return "the catalog may not know every database, so run `neap catalog rebuild`";
+  std::map<NodeName, Node> by_name;
+  for (const Node& node : nodes) by_name.emplace(node.name, node);
+  const Result<> layout = catalog::CheckNotMixed(by_name, etcd.Addresses());
+  return layout ? "" : layout.error().message;
+}
+
 }  // namespace
 
 std::string NameSome(const std::vector<Node>& nodes) {
@@ -131,8 +141,9 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
   // The questions about a database that is yet to be put back are left to `upgrade --finish`.
   NEAP_CO_LET(const bool partial,
               co_await cluster.Persevere([&] { return AwaitsRebuild(catalog); }));
-  const Format least = partial ? kOldestLiveFormat : kNewestFormat;
-  const Migrated migrated{true, std::max(least, found.value_or(least))};
+  const std::string obstacle = FindObstacle(partial, nodes, catalog.consensus());
+  const Format least = obstacle.empty() ? kNewestFormat : kOldestLiveFormat;
+  const Migrated migrated{true, std::max(least, found.value_or(least)), obstacle};
   std::vector<ExpiryAnswers> answers;
   if (!partial) {
     NEAP_CO_LET(answers, co_await AskAboutDatabases(cluster, found.value_or(Format::kV1), ask));
@@ -149,7 +160,9 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
     NEAP_CO_TRY(co_await cluster.Persevere(
         [&] { return catalog::BarVersion01(cluster.runtime(), catalog.consensus()); }));
   }
-  NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
+  // The mark also lets old folders into a catalog that has no database.
+  if (partial || found < Format::kV3)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.RaiseFormat(migrated.to); }));
   co_return migrated;
 }

@@ -14,8 +14,9 @@
 namespace neap::admin {
 
 struct Migrated {
-  bool needed = false;        // If not, nothing was changed.
-  Format to = kNewestFormat;  // It is short of the newest if the catalog must first be rebuilt.
+  bool needed = false;  // If not, nothing was changed.
+  Format to = kNewestFormat;
+  std::string obstacle;  // Why it stopped short of the newest, and what to do once the hosts run.
 };
 
 // A node that does not answer may be paused, cut off or replaying its log. This is given them all,

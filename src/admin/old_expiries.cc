@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "admin/upgrade.h"
 #include "catalog/backups.h"
 
 namespace neap::admin {
@@ -147,8 +146,8 @@ Task<Result<std::vector<ExpiryAnswers>>> AskAboutDatabases(Cluster& cluster, For
     std::ranges::move(QuestionsAbout(provenance.records.at(answers.id)),
                       std::back_inserter(questions));
   }
-  // Version 0.4 asked about each family that had a TTL then. The rest may have got their first
-  // since.
+  // Version 0.4 asked about each family that had a TTL then, and a migration about none that the
+  // catalog had lost. The rest may have got their first since.
   const bool in_force = format >= Format::kV4;
   if (in_force && std::ranges::any_of(questions, Unanswered)) {
     for (ExpiryQuestion& question : questions)
@@ -196,15 +195,11 @@ Task<Result<>> AskAboutBackup(Cluster& cluster, Format format, std::optional<Dat
     return format >= Format::kV4 && !(needed && Unanswered(question));
   });
   if (questions.empty()) co_return {};
-  if (format == Format::kV3) {
-    if (cluster.runtime().format() == Format::kV3) co_return {};  // `upgrade --finish` will ask.
-    if (original) {
-      NEAP_CO_LET(const Provenance provenance,
-                  co_await cluster.Persevere([&] { return ReadProvenance(cluster.catalog()); }));
-      if (!provenance.MayBeOld(*original)) co_return {};
-    }
+  if (format == Format::kV3 && original) {
+    NEAP_CO_LET(const Provenance provenance,
+                co_await cluster.Persevere([&] { return ReadProvenance(cluster.catalog()); }));
+    if (!provenance.MayBeOld(*original)) co_return {};
   }
-  NEAP_CO_TRY(RequireFormat(cluster, Format::kV4, "restoring version 0.2's backup with a TTL"));
   NEAP_CO_TRY(AskAll(ask, questions));
   PutAnswers(questions, draft.settings);
   co_return {};

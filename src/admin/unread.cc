@@ -56,7 +56,7 @@ Task<Result<std::vector<purge::Unread>>> ReadUnread(Cluster& cluster, const cata
     for (purge::Unread& folders : purge::UnreadOf(host, history, directory.Find(host) != nullptr))
       unread.insert(std::move(folders));
   }
-  if (marks.rebuilt && directory.format() >= Format::kV4) {
+  if (marks.rebuilt) {
     for (const auto& [name, node] : directory.nodes()) {
       if (node.role == catalog::Role::kHost && !histories.contains(name))
         unread.insert({name, kUntold});

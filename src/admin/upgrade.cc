@@ -117,7 +117,7 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
                    DescribeStragglers(upgrade), Version());
   }
   if (!upgrade.finished()) {
-    if (upgrade.format < Format::kV4) NEAP_CO_TRY(CheckNoStrays(survey));
+    NEAP_CO_TRY(CheckNoStrays(survey));
     NEAP_CO_TRY(catalog::CheckNotMixed(cluster.nodes(), cluster.catalog().consensus().Addresses()));
     NEAP_CO_LET(auto answers, co_await AskAboutDatabases(cluster, upgrade.format, std::move(ask)));
     // From here on no host can go back, so the records may have fields of the new format.

@@ -14,7 +14,6 @@ using ReadOwnFile =
 
 struct UploadTerms {
   archive::Log log;
-  bool expiries_asked = true;  // Whose its old expiries are, if that needed asking.
   // Called before each step after which the database could serve, whatever becomes of the command.
   std::function<Task<Result<>>()> before_serving;
 };

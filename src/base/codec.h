@@ -140,12 +140,6 @@ class Encoder {
       if (requires { T::kAdvisory; }) fields = std::min(fields, FieldsIn<T>(format_));
       // Even for an earlier format: a peer that heard first of the rise may have passed the field
       // on. The simulation checks that there is no other cause.
-      if constexpr (requires { T::kFieldsInV3; }) {
-        if (fields > T::kFieldsInV3) Rare<"codec: a field of format 4">();
-      }
-      if constexpr (requires { T::kFieldsInV4; }) {
-        if (fields > T::kFieldsInV4) Rare<"codec: a field of format 5">();
-      }
       if constexpr (requires { T::kFieldsInV5; }) {
         if (fields > T::kFieldsInV5) Rare<"codec: a field of format 6">();
       }

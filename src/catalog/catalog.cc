@@ -172,7 +172,7 @@ Task<Result<Catalog::Swapped>> Catalog::CreateChild(Database child, Database fir
 Task<Result<Catalog::Swapped>> Catalog::CreateIf(Database database, io::Consensus::Value life,
                                                  std::vector<Item> unchanged,
                                                  std::vector<Item> also) {
-  if (database.version == 0 && runtime_.format() >= Format::kV4) database.former_holders.emplace();
+  if (database.version == 0) database.former_holders.emplace();
   // See EndCreation, in catalog/partition_records.h.
   std::optional<Item> creating;
   if (database.version == 0 && database.partition && unchanged.empty()) {

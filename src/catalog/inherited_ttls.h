@@ -1,7 +1,7 @@
 // catalog/inherited_ttls.h: tells the TTLs that a copy has from its source from those it was given.
 //
-// Until a copy has its data, the first kind follow the source. A command of version 0.4 may give it
-// the second, and can't read a new field. So the note is a key of its own, which that never sees.
+// Until a copy has its data, the first kind follow the source. A command of version 0.4 may have
+// given it the second. The note is a key of its own, since that version could read no new field.
 #pragma once
 
 #include "catalog/records.h"

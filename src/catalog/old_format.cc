@@ -53,11 +53,22 @@ Task<Result<bool>> HasTenure(io::Consensus& consensus, NodeName host, Start star
 
 }  // namespace
 
+std::string DescribeOldFormat(std::string_view what, Format format, std::string_view remedy) {
+  std::string text =
+      fmt::format("{} is at format {}, and this version of Neap runs only at format {} or later. {}",
+                  what, NumberOf(format), NumberOf(kOldestLiveFormat), remedy);
+  if (format >= Format::kV3) {
+    text +=
+        ". Or, with no outage, first put version 0.5 on every node and run its `neap upgrade "
+        "--finish`";
+  }
+  return text;
+}
+
 Failure NeedsMigration(std::string_view what, Format format) {
-  return Fail(ErrorKind::kInvalid,
-              "{} is at format {}, and this version of Neap runs only at format {} or later. Stop "
-              "every host and worker, and run `neap upgrade --offline`",
-              what, NumberOf(format), NumberOf(kOldestLiveFormat));
+  constexpr std::string_view kRemedy =
+      "Stop every host and worker, and run `neap upgrade --offline`";
+  return Fail(ErrorKind::kInvalid, "{}", DescribeOldFormat(what, format, kRemedy));
 }
 
 // Format 1 has no key. At any other a node stores the format before it registers, so the key is
@@ -74,7 +85,7 @@ Task<Result<std::optional<Format>>> ReadFormat(io::Consensus& consensus) {
 Task<Result<>> CheckNotOld(io::Consensus& consensus) {
   NEAP_CO_LET(const std::optional<Format> format, co_await ReadFormat(consensus));
   if (!format || *format >= kOldestLiveFormat) co_return {};
-  // A worker of 0.3 gives a lost catalog the format that its cluster began with.
+  // An earlier release's worker gives a lost catalog the format that its cluster began with.
   NEAP_CO_LET(const auto nodes, co_await consensus.List(layout::kNodes));
   NEAP_CO_LET(const Wholeness wholeness, co_await ReadWholeness(consensus));
   const auto is_host = [](const io::Consensus::Item& item) {
@@ -103,8 +114,8 @@ Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus)
     NEAP_CO_LET(const auto value, co_await consensus.Get(mark));
     if (value) co_return format;
   }
-  NEAP_CO_LET(const auto names, co_await consensus.List(layout::kNames));
-  co_return names.items.empty() ? std::nullopt : format;
+  NEAP_CO_LET(const std::string record, co_await consensus.FirstKey(layout::kDatabases));
+  co_return record.empty() ? std::nullopt : format;
 }
 
 Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/format.h"
@@ -14,7 +15,10 @@
 
 namespace neap::catalog {
 
-// The refusal, of kind kInvalid. `what` reads like "the catalog".
+// What is wrong, and what to do. `what` reads like "the catalog", and `remedy` says how to migrate.
+[[nodiscard]] std::string DescribeOldFormat(std::string_view what, Format format,
+                                            std::string_view remedy);
+// The refusal, of kind kInvalid.
 [[nodiscard]] Failure NeedsMigration(std::string_view what, Format format);
 
 // Absent if no node has yet registered in the catalog, which is then new or was lost.

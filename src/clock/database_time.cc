@@ -81,7 +81,7 @@ void DatabaseTime::CheckFollowed(const Look& look) {
   if (*unstepped > std::max(look.clocks.latest, own) + kLeastStep) {
     const Duration step = *unstepped - std::min(look.clocks.earliest, own);
     const Instant until = std::max(time_, *unstepped + setback_.offset);
-    Note({until + Overrun(step), step}, look.format);
+    Note({until + Overrun(step), step});
     followed_->time -= step;  // Another may come before the clock has caught up.
     if (record_.mark) record_.mark = followed_;
   }
@@ -103,12 +103,12 @@ bool DatabaseTime::RunOn(const Reading& clocks) {
   return true;
 }
 
-void DatabaseTime::Note(Setback step, Format format) {
+void DatabaseTime::Note(Setback step) {
   Rare<"clock: a database's time may have been ahead">();
   // A time that waits moves on a little for each purge.
   const bool unmeasured = !step.measured();
   step.until += kTolerance;
-  setback_ = setback_.With(unmeasured ? Setback::Unmeasured(step.until) : step, format);
+  setback_ = setback_.With(unmeasured ? Setback::Unmeasured(step.until) : step);
 }
 
 }  // namespace neap::clock

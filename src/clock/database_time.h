@@ -33,7 +33,6 @@ struct Look {
   Source source{};
   Mark own;  // This host's clock. It is read first, so that a pause does not look like a step.
   Reading clocks;  // What the source makes the time.
-  Format format = kNewestFormat;
 };
 
 class DatabaseTime {
@@ -66,7 +65,7 @@ class DatabaseTime {
   // moment.
   void Check(const Look& look);
   // Has the log's time run on if it would wait too long, and returns whether it does. Call it after
-  // Check, from format 4.
+  // Check.
   bool RunOn(const Reading& clocks);
   // No key that ends by the time that is held is stored any more.
   void Release() { record_.expired_through = {}; }
@@ -75,7 +74,7 @@ class DatabaseTime {
   void CheckFollowed(const Look& look);
   // Nothing is known of the times so far.
   void Disbelieve();
-  void Note(Setback step, Format format = kNewestFormat);
+  void Note(Setback step);
 
   Record record_;
   Setback setback_;

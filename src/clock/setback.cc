@@ -2,11 +2,11 @@
 
 namespace neap::clock {
 
-Setback Setback::With(Setback step, Format format) const {
+Setback Setback::With(Setback step) const {
   Setback both = *this;
   both.until = std::max(step.until, until);
   both.error = step.error + std::max(error, offset);
-  if (!measured() && step.measured() && step.until > until && format >= Format::kV4) {
+  if (!measured() && step.measured() && step.until > until) {
     // Or one reboot would make every later step an unknown one.
     both.unknown_until = until;
     both.error = step.error + offset;

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "base/format.h"
 #include "base/time.h"
 
 namespace neap::clock {
@@ -35,7 +34,7 @@ struct Setback {
   }
   [[nodiscard]] bool measured() const { return error < until.time_since_epoch(); }
   // One that covers both this and a later step.
-  [[nodiscard]] Setback With(Setback step, Format format = Format::kV3) const;
+  [[nodiscard]] Setback With(Setback step) const;
 
   Instant until{};    // By the database's time.
   Duration error{};   // The most that it was ahead by until then. All of `until`, if nobody knows.

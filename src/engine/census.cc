@@ -20,7 +20,7 @@ constexpr Duration kPatrolPause = 100ms;
 constexpr Duration kAbandonedAfter = 8s;
 constexpr int kMostDrops = 4;
 
-// A primary of version 0.3 takes a ticket for the key to count from, so it comes before real ones.
+// Hosts of version 0.5 make and expect this too.
 constexpr std::string_view kTicketMark{"\0\0\0\0\0\0\0\0", 8};
 
 Task<> Breathe(Meter& meter) {
@@ -38,7 +38,6 @@ LogIndex NewestIndex(const std::shared_ptr<Memtable>& memtable, FamilyIndex fami
 Result<Census::Ticket> Census::Parse(std::string_view text) const {
   const Ticket fresh{context_.journal.last().epoch, next_number_};
   if (text.empty()) return fresh;
-  // Such a primary has counted a part already, and the client's host would add to that.
   const Failure foreign = Fail(ErrorKind::kUnavailable, "its primary changed during the count");
   if (!text.starts_with(kTicketMark)) return foreign;
   const Result<Ticket> ticket = Decode<Ticket>(Bytes(nullptr, text.substr(kTicketMark.size())));

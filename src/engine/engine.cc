@@ -238,14 +238,6 @@ void Engine::OnSettings() {
   parts_->dead_space.OnChange();
 }
 
-Task<Result<>> Engine::StoreSetback(clock::Setback setback) {
-  co_return co_await parts_->editor.Run([&]() -> Task<Result<>> {
-    schedule::DatabaseState state = parts_->context.manifest.schedule;
-    state.setback = setback;
-    co_return co_await parts_->tree.Commit({.schedule = std::move(state)});
-  });
-}
-
 void Engine::OnShortOfSpace() { parts_->dead_space.OnChange(); }
 
 bool Engine::failing() const {

@@ -121,8 +121,6 @@ class Engine {
   // until Settings::first_slots has none of them.
   Task<Result<Snapshot>> Cede(Cession cession);
   [[nodiscard]] bool ceding() const;
-  // Puts it into the manifest, as format 3 has it.
-  Task<Result<>> StoreSetback(clock::Setback setback);
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
   // finds none. With no `mend`, there is no other copy.
   Task<Result<Salvaged>> Salvage(std::vector<FileId> files, Mend mend = nullptr);

@@ -90,9 +90,7 @@ Task<> Sleepers::Stay::AwaitRun() {
 }
 
 Instant Sleepers::NewWait(Instant now) {
-  // Before format 5 it is also a wait's only date.
-  const bool keeps_order = !lines_.empty() && runtime_.format() >= Format::kV5;
-  if (last_wait_ > now + 1s && !keeps_order) last_wait_ = {};
+  if (last_wait_ > now + 1s && lines_.empty()) last_wait_ = {};
   return last_wait_ = std::max(now, last_wait_ + 1us);
 }
 

@@ -26,7 +26,7 @@ bool ReachesInto(RunSpan left, RunSpan right) {
   return least && LeastKey(left) && GreatestKey(left) >= *least;
 }
 
-Splice Describe(const Change& change, bool apart, Format format) {
+Splice Describe(const Change& change, bool apart) {
   CheckOrder(change.after);
   Splice splice{.family = change.family};
   if (!change.before.empty()) splice.position = change.before.front()->position;
@@ -43,7 +43,7 @@ Splice Describe(const Change& change, bool apart, Format format) {
     for (const RunRef& run : stack.runs) {
       Run& record = slice.runs.emplace_back(run->record());
       if (record.gone_by) record.clean_from = run->clean_from;
-      if (format >= Format::kV5 && run != stack.runs.back())
+      if (run != stack.runs.back())
         record.oldest_write = std::min(run->oldest_write, run->clean_from);
     }
     while (!slice.runs.empty() && slice.runs.back().counts.entries == 0) slice.runs.pop_back();
@@ -172,7 +172,7 @@ Task<Result<>> Tree::Commit(Draft draft) {
   edit.cession = std::move(draft.cession);
   edit.shared_through = draft.shared_through;
   for (const Change& change : draft.changes) {
-    Splice splice = Describe(change, LeavesApart(change), context_.shared.runtime.format());
+    Splice splice = Describe(change, LeavesApart(change));
     if (splice.before.empty() && splice.after.empty()) continue;
     edit.splices.push_back(std::move(splice));
     for (const Stack& stack : change.after) {

@@ -197,7 +197,7 @@ struct PrepareForFormat {
   Format format = Format::kV1;
 };
 
-// The latest format that any of its folders is prepared for. Only for hosts of 0.5 or later.
+// The latest format that any of its folders is prepared for.
 struct DescribePreparation {
   static constexpr rpc::Type kType = 110;
   using Reply = Format;
@@ -344,8 +344,7 @@ struct Import {
   using Reply = rpc::Done;
   DbId id{};
   Image image;
-  // Whose the files are in the caller's store. A restore names none unless it has asked about old
-  // expiries, which it does from format 4 on.
+  // Whose the files are in the caller's store. A restore at format 3 named none.
   DbId stored_as{};
 };
 

@@ -389,10 +389,10 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
               co_await CopyImage(
                   runtime_, network_, FilesOf(record.id), {primary->peer, primary->name}, source.id,
                   record.id, std::min(source.settings.interval, record.settings.interval),
-                  [&] { return MatchSource(catalog_, record, source.id, runtime_.format()); }));
+                  [&] { return MatchSource(catalog_, record, source.id); }));
   if (!MakeOrdinary(copy.image.manifest))
     co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceSplit);
-  co_return SeedOf(std::move(copy.image), std::move(copy.files), runtime_.format());
+  co_return SeedOf(std::move(copy.image), std::move(copy.files));
 }
 
 // How many databases would be held up if this host stopped now, and could be spared that.

@@ -303,15 +303,11 @@ Task<Result<rpc::Done>> Office::Answer(PrepareForFormat request) {
   co_return rpc::Done{};
 }
 
-static Format PreparedFormat(replication::Replicas& replicas) {
-  Format format = replicas.context().runtime.format();
-  for (const replication::Context& folder : replicas.contexts())
-    format = std::max(format, folder.log.raised_format());
-  return format;
-}
-
 Task<Result<Format>> Office::Answer(DescribePreparation /*request*/) {
-  co_return PreparedFormat(replicas_);
+  Format format = context_.runtime.format();
+  for (const replication::Context& folder : replicas_.contexts())
+    format = std::max(format, folder.log.raised_format());
+  co_return format;
 }
 
 Task<Result<>> Office::UseEngine(DbId id, std::function<Task<Result<>>(engine::Engine&)> work) {
@@ -344,15 +340,13 @@ Task<Result<Image>> Office::Lend(rpc::Channel& channel, Export request, bool at_
   co_return Fail(ErrorKind::kUnavailable, "{} is not its primary", context_.self);
 }
 
-// A restore at format 3 leaves the question of old expiries to `upgrade --finish`. Once the hosts
-// are prepared, that may have looked for the last time.
-static bool MissesUpgrade(replication::Replicas& replicas, const catalog::Database& record,
-                          const Import& request) {
+// A restore at format 3 left the question of old expiries to the upgrade. If its command has
+// outlived that, nobody would ask.
+static bool MissesUpgrade(const catalog::Database& record, const Import& request) {
   const bool made_at_format_3 = !record.former_holders;
   return made_at_format_3 && request.stored_as == DbId{} &&
          std::ranges::count(record.settings.retention, table::ExpiryOwner::kUnsaid,
-                            &engine::Retention::old_expiries) > 0 &&
-         PreparedFormat(replicas) >= Format::kV4;
+                            &engine::Retention::old_expiries) > 0;
 }
 
 Task<Result<rpc::Done>> Office::Answer(ImportFrom request) {
@@ -368,10 +362,9 @@ Task<Result<rpc::Done>> Office::Answer(ImportFrom request) {
 Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request,
                                         std::size_t segments) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
-  if (MissesUpgrade(replicas_, replica->record(), request)) {
+  if (MissesUpgrade(replica->record(), request)) {
     co_return Fail(ErrorKind::kInvalid,
-                   "the cluster is being upgraded. Once `neap upgrade --finish` has succeeded, run "
-                   "this again with version {}",
+                   "the cluster has been upgraded, so run this again with version {}",
                    Version());
   }
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
@@ -386,7 +379,7 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request,
     NEAP_CO_TRY(co_await archive::Replay(replica->context().engines, request.id,
                                          replica->record().settings, {segments, read}, image,
                                          files));
-    co_return SeedOf(std::move(image), std::move(files), context_.runtime.format());
+    co_return SeedOf(std::move(image), std::move(files));
   };
   NEAP_CO_TRY(co_await replica->Plant(copy()));
   co_return rpc::Done{};

@@ -1,8 +1,6 @@
-// log/bar.h: a checkpoint that keeps earlier releases out of a folder while its log is set aside.
+// log/bar.h: a checkpoint that keeps the date on which a folder's log was set aside.
 //
-// Version 0.3 does not know the files that are set aside, so its purges would claim too much. But
-// it reads every checkpoint, and stops at one of format 4. This one stands for no database.
-// It also keeps the date on which the files were set aside.
+// It stands for no database. It has this form because it once kept version 0.3 out of the folder.
 #pragma once
 
 #include <cstdint>

@@ -47,9 +47,7 @@ Task<Result<Outcome>> Client::Run(Job job) {
   }
   Placement placement(commons_, job, claimed);
   Result<Outcome> outcome = co_await placement.Run();
-  if (outcome || !placement.got_wrong_patch() || commons_.runtime.format() < Format::kV5) {
-    co_return outcome;
-  }
+  if (outcome || !placement.got_wrong_patch()) co_return outcome;
   Rare<"pool: a job fell back to whole files">();
   spdlog::warn("{}, so its job is done again without copies", outcome.error().message);
   job.plan.whole_files = true;

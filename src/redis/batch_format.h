@@ -60,7 +60,7 @@ inline constexpr std::string_view kReplyStep = ":reply";  // RESP: a reply that 
 inline constexpr std::string_view kMarkStep = ":mark";    // KEY...: fills Footer::watched.
 inline constexpr std::string_view kCountStep = ":count";  // TICKET: fills Footer::tally.
 inline constexpr std::string_view kScanStep = ":scan";    // CURSOR START OPTION...
-// From format 5. TEXT [TICKET]: replies with the text and a line for each family's keys. With a
+// TEXT [TICKET]: replies with the text and a line for each family's keys. With a
 // ticket it goes on like kCountStep, and replies only at the end.
 inline constexpr std::string_view kKeyspaceStep = ":keyspace";
 // From format 6. TICKET: goes on like kCountStep, and at the end fills Footer::families.

@@ -192,7 +192,7 @@ Task<Result<>> WaitFor(Call& call, Args keys, Duration timeout, bool takes) {
   }
   Blocked blocked{.vigil = {.family = call.family, .most = timeout, .takes = takes}};
   blocked.vigil.since = call.resumed ? *call.resumed : call.transaction.NewWait();
-  if (call.transaction.format() >= Format::kV5) blocked.looked = call.transaction.PeekTime();
+  blocked.looked = call.transaction.PeekTime();
   if (SizeBytes(keys) > kMaxAwaitedBytes || keys.size() > kMaxAwaitedKeys) {
     co_return Fail(ErrorKind::kInvalid,
                    "ERR too many keys to wait for: the limits are {} KiB and {} keys",

@@ -25,8 +25,8 @@ constexpr std::size_t kDescriptionCost = kOperationCost / 4;
 constexpr std::string_view kNormalEnding = " flags=N\n";
 constexpr std::string_view kSubscriberEnding = " flags=P\n";
 
-// Whether a line is wanted. Absent if that can't be told. An empty filter wants all.
-using Filter = std::function<std::optional<bool>(std::string_view line)>;
+// Whether a line is wanted. An empty filter wants all.
+using Filter = std::function<bool(std::string_view line)>;
 
 Result<Filter> ByType(std::string_view type) {
   if (IsWord(type, "master") || IsWord(type, "replica") || IsWord(type, "slave")) {
@@ -36,10 +36,8 @@ Result<Filter> ByType(std::string_view type) {
   if (!subscribers && !IsWord(type, "normal")) {
     return Fail(ErrorKind::kInvalid, "ERR Unknown client type '{}'", Excerpt(type));
   }
-  return [subscribers](std::string_view line) -> std::optional<bool> {
-    if (line.ends_with(kSubscriberEnding)) return subscribers;
-    if (line.ends_with(kNormalEnding)) return !subscribers;
-    return std::nullopt;  // A host of version 0.4 does not say.
+  return [subscribers](std::string_view line) {
+    return line.ends_with(subscribers ? kSubscriberEnding : kNormalEnding);
   };
 }
 
@@ -64,18 +62,13 @@ Task<Result<Filter>> ParseFilter(Args words, tenancy::Pace& pace) {
 // Shows `take` the wanted lines, a few at a time.
 Task<> Sift(std::string_view lines, const Filter& filter, tenancy::Pace& pace,
             std::function<void(std::string_view)> take) {
-  bool incomplete = false;
   while (!lines.empty()) {
     const std::string_view piece =
         lines.substr(0, filter ? std::min(lines.find('\n'), lines.size()) + 1 : kCopiedAtOnceBytes);
     lines.remove_prefix(piece.size());
-    std::optional<bool> wanted = true;
-    if (filter) wanted = piece == kIncompleteListLine ? std::nullopt : filter(piece);
-    if (wanted == true) take(piece);
-    incomplete = incomplete || !wanted.has_value();
+    if (!filter || piece == kIncompleteListLine || filter(piece)) take(piece);
     co_await pace.Breathe(piece.size());
   }
-  if (incomplete) take(kIncompleteListLine);
 }
 
 Task<Result<std::string>> Gather(Session& session, tenancy::Claim& memory) {

@@ -156,18 +156,6 @@ Task<bool> CountFamilies(Session& session) {
   co_return true;
 }
 
-// The primary may be of version 0.4, which can count only one family at a time.
-Task<bool> CountFamiliesInTurn(Session& session) {
-  if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh) {
-    session.reply().Error(NotDone(fresh.error()));
-    co_return false;
-  }
-  for (FamilyIndex family = 0; family < session.tenant->families(); ++family) {
-    if (!co_await CountKeys(session, family)) co_return false;
-  }
-  co_return true;
-}
-
 // The primary adds the counts to the text, and replies.
 Task<> LeaveCountsToPrimary(Session& session, Args wanted) {
   Page page = Begin(wanted, &session);
@@ -205,15 +193,9 @@ Task<> Info(Session& session, Args args) {
   }
   // Counting takes time, so it has to be asked for by name.
   if (Names(wanted, "keyspace")) {
-    const Format format = runtime.format();
-    if (session.block && format < Format::kV5) {
-      co_return session.reply().Error(
-          "ERR INFO keyspace cannot be used inside MULTI until the cluster's upgrade is finished");
-    }
-    if (session.block || format == Format::kV5)
+    if (session.block || runtime.format() < Format::kV6)
       co_return co_await LeaveCountsToPrimary(session, wanted);
-    if (!co_await (format < Format::kV5 ? CountFamiliesInTurn(session) : CountFamilies(session)))
-      co_return;
+    if (!co_await CountFamilies(session)) co_return;
   }
   session.reply().Text(InfoText(wanted, &session));
 }

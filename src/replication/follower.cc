@@ -130,13 +130,11 @@ void Follower::Send(std::vector<FileId> lost) {
     if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
     Append append{store_.id(), sent_, history.committed(),
                   history.After(sent_, kAppendBytes, store_.persisted()), std::exchange(lost, {})};
-    if (context_.runtime.format() >= Format::kV5 && !append.entries.empty()) {
+    if (!append.entries.empty()) {
       append.results = store_.results().Between(sent_, sent_ + append.entries.size());
     }
     sent_ += append.entries.size();
-    if (context_.runtime.format() >= Format::kV5) {
-      append.lines = lines_.Take(/*log_sent=*/sent_ == history.last().index);
-    }
+    append.lines = lines_.Take(/*log_sent=*/sent_ == history.last().index);
     to->Send(append);
   } while (sent_ < store_.persisted());
 }

@@ -375,11 +375,9 @@ Task<bool> Membership::CatalogAnswers() {
 
 // Absent if none can be appointed, though the catalog answers.
 Task<Result<std::optional<catalog::Start>>> Membership::StartOf(NodeName heir) {
-  if (context_.runtime.format() >= Format::kV5) {
-    const Result<std::optional<catalog::Start>> start = co_await context_.catalog.LatestStart(heir);
-    if (!start) co_await DoWithoutCatalog(start.error());
-    if (!start || *start) co_return start;
-  }
+  const Result<std::optional<catalog::Start>> start = co_await context_.catalog.LatestStart(heir);
+  if (!start) co_await DoWithoutCatalog(start.error());
+  if (!start || *start) co_return start;
   if (co_await CatalogAnswers()) co_return std::nullopt;
   co_return Fail(ErrorKind::kUnavailable, "{}", obstacle_);
 }

@@ -71,7 +71,7 @@ Task<> Primary::Start(const Uptime& lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);
   }
   started_ = true;
-  clock_.Start(engine_);
+  clock_.Start();
   engine_.Start();
   engine_.TakeUpLines(store_.lines());
   readiness_.NotifyAll();

@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kLookEveryWhileHeld = 100ms;
-constexpr Duration kRetry = 1s;
 // By then every peer has been asked for its clock again.
 constexpr Duration kPeersHeard = (kTicksPerPing + 2) * kTick;
 
@@ -56,8 +55,7 @@ PrimaryClock::PrimaryClock(Context& context, Store& store, const Followers& foll
       timer_(context.runtime),
       flushing_(context.runtime) {}
 
-void PrimaryClock::Start(engine::Engine& engine) {
-  engine_ = &engine;
+void PrimaryClock::Start() {
   const History& history = store_.history();
   logged_record_ = history.manifest().clock;
   logged_setback_ = history.manifest().schedule.setback;
@@ -133,8 +131,7 @@ clock::Reading PrimaryClock::Peek() const {
 
 clock::Look PrimaryClock::Look() const {
   clock::Look look{.source = SourceOf(context_.directory),
-                   .own = OwnMark(context_),
-                   .format = context_.runtime.format()};
+                   .own = OwnMark(context_)};
   look.clocks = Peek();
   return look;
 }
@@ -202,7 +199,7 @@ bool PrimaryClock::JustSteppedBack() {
 }
 
 void PrimaryClock::Conclude(const clock::Look& look) {
-  if (context_.runtime.format() >= Format::kV4 && time_->RunOn(look.clocks)) {
+  if (time_->RunOn(look.clocks)) {
     estimate_ = {look.clocks.earliest, context_.runtime.Now()};
     held_since_ = time_->log_time();
   }
@@ -239,25 +236,10 @@ void PrimaryClock::TryRelease() {
 }
 
 void PrimaryClock::Keep() {
-  if (context_.runtime.format() < Format::kV4) {
-    const clock::Setback& stored = store_.history().manifest().schedule.setback;
-    if (storing_.empty() && time_->setback() != stored) storing_.Spawn(StoreSetback());
-  } else if (time_->record() != logged_record_ || time_->setback() != logged_setback_) {
-    logged_record_ = time_->record();
-    logged_setback_ = time_->setback();
-    leader_.LogEdit(time_->log_time(), {.clock = {{logged_record_, logged_setback_}}});
-  }
-}
-
-// Format 3 has room only for the setback, in the schedule, which is the engine's to change.
-Task<> PrimaryClock::StoreSetback() {
-  co_await io::Yield(context_.runtime);  // It may have been the engine that asked for the time.
-  while (context_.runtime.format() < Format::kV4 &&
-         time_->setback() != store_.history().manifest().schedule.setback) {
-    if (!co_await engine_->StoreSetback(time_->setback())) {
-      co_await io::Sleep(context_.runtime, kRetry);
-    }
-  }
+  if (time_->record() == logged_record_ && time_->setback() == logged_setback_) return;
+  logged_record_ = time_->record();
+  logged_setback_ = time_->setback();
+  leader_.LogEdit(time_->log_time(), {.clock = {{logged_record_, logged_setback_}}});
 }
 
 }  // namespace neap::replication

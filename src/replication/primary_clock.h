@@ -33,8 +33,7 @@ class PrimaryClock {
                std::function<void()> review_record);
 
   // Once all that the primary inherited is committed. Until then its time stays as it was logged.
-  // The engine must outlive this.
-  void Start(engine::Engine& engine);
+  void Start();
 
   // See engine::Journal for these six.
   [[nodiscard]] bool contested() const { return estimate_.contested(); }
@@ -70,14 +69,12 @@ class PrimaryClock {
   void Conclude(const clock::Look& look);
   void TryRelease();
   void Keep();
-  Task<> StoreSetback();
 
   Context& context_;
   Store& store_;
   const Followers& followers_;
   Leader& leader_;
   std::function<void()> review_record_;
-  engine::Engine* engine_ = nullptr;
 
   std::optional<clock::DatabaseTime> time_;
   clock::Estimate estimate_;
@@ -99,7 +96,6 @@ class PrimaryClock {
 
   io::Timer timer_;
   io::Timer flushing_;
-  Scope storing_;
 };
 
 }  // namespace neap::replication

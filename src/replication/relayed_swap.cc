@@ -14,7 +14,7 @@ Task<Result<catalog::Database>> SwapThroughPeer(Context& context, catalog::Datab
   const std::optional<catalog::Start> start = context.incarnation.own();
   const bool distrusts_catalog =
       !context.commons.wound_back.empty() || context.catalog.consensus().frozen();
-  if (context.runtime.format() < Format::kV5 || peers.empty() || !start ||
+  if (peers.empty() || !start ||
       context.incarnation.over() || distrusts_catalog) {
     co_return Fail(ErrorKind::kUnavailable, "no peer can change the record for {}", context.self);
   }

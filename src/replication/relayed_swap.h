@@ -10,7 +10,6 @@
 
 namespace neap::replication {
 
-// From format 5.
 struct RelayedSwap {
   static constexpr rpc::Type kType = 121;
   using Reply = catalog::Database;

@@ -15,10 +15,8 @@ namespace {
 // each after a prefix of its size (4 bytes) and its checksum (8), little-endian.
 // Versions before 0.3 hang up on this one, and so count as down.
 constexpr std::string_view kGreeting = "neap wire v3";
-// Version 0.3 greets so until it has learnt its cluster's format.
-constexpr std::string_view kEarlierGreeting = "neap wire 1\n";
 constexpr std::size_t kPrefixBytes = 12;
-static_assert(kGreeting.size() == kPrefixBytes && kEarlierGreeting.size() == kPrefixBytes);
+static_assert(kGreeting.size() == kPrefixBytes);
 
 // A dialer's first message is a call with the name of the node that it wants. It is answered only
 // to refuse.
@@ -260,10 +258,6 @@ void Channel::EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert
   }
 }
 
-bool Channel::GoesInPieces(std::size_t frame_bytes) const {
-  return frame_bytes > kPieceBytes && runtime_.format() >= Format::kV5;
-}
-
 void Channel::EndInPieces(std::size_t start, const Header& header,
                           const std::vector<Encoder::Insert>& inserts) {
   const Bytes frame(out_.substr(start + kPrefixBytes));
@@ -317,7 +311,7 @@ Result<> Channel::Consume(std::string_view& bytes) {
   if (!std::exchange(greeted_, true)) {
     greeted_or_closed_.NotifyAll();
     const std::string greeting = std::exchange(prefix_, {});
-    if (greeting == kGreeting || greeting == kEarlierGreeting) return {};
+    if (greeting == kGreeting) return {};
     return Fail(ErrorKind::kInvalid, "the other side does not speak Neap's wire format");
   }
   const auto* prefix = reinterpret_cast<const unsigned char*>(prefix_.data());

@@ -8,7 +8,7 @@
 // delivered and answered while its channel winds down.
 //
 // A message or a reply that may be large can say `static constexpr bool kMayBeOvertaken = true`.
-// From format 5 it then holds up no others: see rpc/pieces.h.
+// It then holds up no others: see rpc/pieces.h.
 #pragma once
 
 #include <cstdint>
@@ -161,7 +161,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     const std::size_t size = FrameBytes(start, inserts);
     if (size > kMaxMessageBytes) return Withhold(start, header);
     if constexpr (requires { Body::kMayBeOvertaken; }) {
-      if (GoesInPieces(size)) return EndInPieces(start, header, inserts);
+      if (size > kPieceBytes) return EndInPieces(start, header, inserts);
     }
     inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
@@ -193,7 +193,6 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void Withhold(std::size_t start, const Header& header);
   void EndFrame(std::size_t start);
   void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
-  [[nodiscard]] bool GoesInPieces(std::size_t frame_bytes) const;
   void EndInPieces(std::size_t start, const Header& header,
                    const std::vector<Encoder::Insert>& inserts);
   [[nodiscard]] Pieces& pieces();

@@ -21,7 +21,7 @@ struct Piece {
     bool loose = false;
   };
   struct End {
-    std::uint64_t unused = 0;  // Version 0.3 expects a field here.
+    std::uint64_t unused = 0;  // Version 0.5 expects a field here.
     Counts counts;
   };
 

@@ -53,7 +53,7 @@ struct Plan {
   std::size_t piece_bytes = kMiB;
   // unless more than this would have to travel.
   std::size_t message_bytes = kMiB;
-  // From format 5: the patches have every byte of the outputs, and copy none from the inputs.
+  // The patches have every byte of the outputs, and copy none from the inputs.
   bool whole_files = false;
   std::optional<SlotSet> slots;  // From format 6. A rewrite drops the keys of all others.
 };

@@ -161,7 +161,7 @@ TEST_F(CatalogLossTest, EvenIfItHasThemAllElsewhere) {
   EXPECT_EQ(CatalogTrouble(world.Run(SurveyFleet(rig.admin()))), "");
 }
 
-// Bug 20.41. A worker of 0.3 stores the format that its cluster began with.
+// Bug 20.41. An earlier release's worker stores the format that its cluster began with.
 TEST_F(CatalogLossTest, AWorkerDoesNotMakeItLookUnmigrated) {
   LoseTheCatalog();
   rig.worker().runtime().set_format(Format::kV2);

@@ -295,21 +295,6 @@ TEST_F(OneWrongClock, LeavesNoHalfWrittenListOfItsSteps) {
   EXPECT_FALSE(disk.TakeImage().files.contains(part));
 }
 
-TEST_F(OneWrongClock, ThatWasSetBackDuringARestartAtFormat3LeavesTheFigureUnknown) {
-  KeepTheOnlyClock(Format::kV3);
-  SetError(1min);
-  rig.world().RunFor(3s);
-  Rest();
-  DeleteASecret();
-  ASSERT_EQ(rig.replica(0).store().history().manifest().clock, clock::Record{});
-  KillAll();
-  SetError(0s);
-  rig.world().RunFor(2min);
-  StartAll();
-  rig.world().RunFor(10s);
-  EXPECT_EQ(rig.Show("acme").PurgedThrough(), purge::kUnknown);
-}
-
 // An idle database's time follows the clock only once it is used.
 TEST_F(OneWrongClock, IsNotForgottenByAHostThatIsKilledJustAfterItsFirstRewriteByIt) {
   KeepTheOnlyClock();

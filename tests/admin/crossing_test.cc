@@ -86,13 +86,12 @@ TEST_F(CrossingTest, NorOneFromAnEarlierReleaseWhichDoesNotWait) {
     record.settings.retention = {{.max_ttl = 1h}};
     return Result<>();
   }));
-  for (const Format format : {Format::kV4, Format::kV5})
-    EXPECT_EQ(Refusal(host::MatchSource(catalog, copy, Rig::kDb, format)), "");
+  EXPECT_EQ(Refusal(host::MatchSource(catalog, copy, Rig::kDb)), "");
   EXPECT_EQ(rig.Must(catalog.Get(id)).settings.retention, copy.settings.retention);
 }
 
 // Bug 21.53.
-TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtlsBeforeTheUpgradeIsFinished) {
+TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtls) {
   HoldUpAClone();
   Kill({0, 1, 2, 3, 4});
   catalog::Catalog& catalog = rig.admin().catalog();
@@ -102,7 +101,7 @@ TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtlsBeforeTheUpgradeIsFi
       return Result<>();
     }));
     const catalog::Database copy = rig.Must(catalog.Find("copy"));
-    EXPECT_THAT(Refusal(host::MatchSource(catalog, copy, Rig::kDb, Format::kV4)),
+    EXPECT_THAT(Refusal(host::MatchSource(catalog, copy, Rig::kDb)),
                 HasSubstr("has changed"));
     EXPECT_EQ(rig.Must(catalog.Get(copy.id)).settings.RetentionOf("default").max_ttl, ttl);
   }

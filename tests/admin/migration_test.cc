@@ -31,18 +31,18 @@ Result<> SayFamily(std::vector<ExpiryQuestion>& questions) {
 
 class Migration : public testing::Test {
  protected:
-  Migration() {
+  explicit Migration(Format format = Format::kV2) {
     rig.Fill(0, Rig::kKeys, "old");
     rig.worker().Kill();
     for (std::size_t host = 0; host < Rig::kHosts; ++host) {
       rig.machine(host).Kill();
       host::Label label = LabelOf(host);
-      label.format = Format::kV2;
+      label.format = format;
       for (const char* path : {host::kLabelPath, host::kSpareLabelPath})
         rig.Must(host::WriteLabel(rig.machine(host).disk(), label, path));
     }
     world.RunFor(1s);
-    SetFormat(layout::ToValue(Format::kV2));
+    SetFormat(layout::ToValue(format));
   }
 
   host::Label LabelOf(std::size_t host) {
@@ -221,6 +221,42 @@ TEST_F(Migration, WithALostCatalogTheQuestionsWaitForItsRebuild) {
   EXPECT_THAT(world.Run(FinishUpgrade(rig.admin())).error().message, HasSubstr("--old-expiries"));
   rig.Must(FinishUpgrade(rig.admin(), SayFamily));
   rig.ExpectFilled(0, Rig::kKeys, "old");
+}
+
+class MigrationFrom : public Migration, public testing::WithParamInterface<Format> {
+ protected:
+  MigrationFrom() : Migration(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, MigrationFrom, testing::Values(Format::kV3, Format::kV4));
+
+TEST_P(MigrationFrom, AHostOrACommandNamesTheWayWithNoOutageToo) {
+  ExpectRefusal(0);
+  rig.machine(1).disk().Restore({});
+  ExpectRefusal(1);
+  const Result<> connected = world.Run(Operator().Connect(10s));
+  ASSERT_FALSE(connected);
+  for (const std::string& refusal : {rig.exit(0), rig.exit(1), connected.error().message})
+    EXPECT_THAT(refusal, testing::AllOf(HasSubstr(kCommand), HasSubstr("version 0.5")));
+}
+
+// These formats noted every backup, and whose each expiry is.
+TEST_P(MigrationFrom, ItAsksNothingAndLeavesPurgesNoDoubt) {
+  GiveTtl();
+  EXPECT_EQ(rig.Must(Migrate(Operator(), Vouch, CheckAnswered)).to, kNewestFormat);
+  EXPECT_FALSE(store.Get(layout::kUpgraded));
+  StartAll();
+  EXPECT_EQ(LabelOf(0).format, kNewestFormat);
+  rig.ExpectFilled(0, Rig::kKeys, "old");
+}
+
+TEST_P(MigrationFrom, ItLetsTheHostsInThoughEveryDatabaseWasDropped) {
+  rig.Change([](catalog::Database& record) { record.dropped = true; });
+  ASSERT_THAT(store.List(layout::kNames).items, IsEmpty());
+  rig.Must(Migrate(Operator(), Vouch, CheckAnswered));
+  StartAll();
+  EXPECT_THAT(rig.exit(0), IsEmpty());
+  EXPECT_EQ(LabelOf(0).format, kNewestFormat);
 }
 
 }  // namespace

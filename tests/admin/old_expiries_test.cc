@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/backup_folder.h"
+#include "admin/migration.h"
 #include "admin/settings.h"
 #include "admin/upgrade.h"
 #include "catalog/layout.h"
@@ -32,7 +33,10 @@ AskAboutExpiries SayAndName(ExpiryOwner owner, ExpiryOwner of_first) {
   };
 }
 
-// A cluster at format 3. Its queue has an expiry that does not say whose it is, as in format 2.
+AskAboutExpiries Name(ExpiryOwner owner) { return SayAndName(owner, owner); }
+
+// A cluster at format 5, which can pose as an earlier one while it is stopped. Its queue has an
+// expiry that does not say whose it is, as in format 2.
 class OldExpiries : public testing::Test {
  protected:
   OldExpiries() {
@@ -40,16 +44,16 @@ class OldExpiries : public testing::Test {
     for (std::size_t host = 0; host < Rig::kHosts; ++host) {
       rig.machine(host).Kill();
       rig.machine(host).disk().Restore({});
-      rig.machine(host).runtime().set_format(Format::kV3);
+      rig.machine(host).runtime().set_format(kOldestLiveFormat);
     }
     catalog::Database record = rig.Record();
     const auto worker = store.Get(layout::NodeKey("worker"));
     store.Wipe();
-    store.Swap({layout::kFormat, {}}, {{layout::kFormat, layout::ToValue(Format::kV3)},
+    store.Swap({layout::kFormat, {}}, {{layout::kFormat, layout::ToValue(kOldestLiveFormat)},
                                        {layout::NodeKey("worker"), worker}});
     rig.desk().Kill();
-    rig.desk().runtime().set_format(Format::kV3);
-    laptop.runtime().set_format(Format::kV3);
+    rig.desk().runtime().set_format(kOldestLiveFormat);
+    laptop.runtime().set_format(kOldestLiveFormat);
     rig.Reconnect();
     record.former_holders.reset();
     record.config = {};
@@ -81,6 +85,32 @@ class OldExpiries : public testing::Test {
   void Finish(AskAboutExpiries ask = CheckAnswered) {
     rig.Must(FinishUpgrade(rig.admin(), std::move(ask)));
     rig.Reconnect();
+  }
+  // `upgrade --offline` from `old_format`. Returns its refusal, or else starts the hosts.
+  std::string Offline(AskAboutExpiries ask = CheckAnswered) {
+    rig.worker().Kill();
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).Kill();
+    sim::ConsensusStore& store = world.consensus();
+    store.Swap({layout::kFormat, layout::ToValue(kOldestLiveFormat)},
+               {{layout::kFormat, layout::ToValue(old_format)}});
+    const auto vouch = [](const std::vector<catalog::Node>& /*silent*/) { return Result<>(); };
+    std::string refusal = Refusal(Migrate(rig.admin(), vouch, std::move(ask)));
+    if (!refusal.empty()) return refusal;
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.Start(host);
+    rig.StartWorker();
+    world.RunFor(10s);
+    rig.Reconnect();
+    return "";
+  }
+  void MakeOld(io::Disk& backup) {
+    BackupFolder folder(backup);
+    BackupIndex index = rig.Must(folder.ReadIndex()).value();
+    index.partitions.front().format = old_format;
+    rig.Must(folder.Commit(index));
+  }
+  void BackUpAtOldFormat() {
+    rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+    MakeOld(rig.desk().disk());
   }
   // Runs it on a laptop, which stops as soon as `when` holds.
   template <class Operation>
@@ -116,6 +146,7 @@ class OldExpiries : public testing::Test {
     return GoOn();
   }
 
+  Format old_format = Format::kV3;
   Rig rig;
   sim::Machine& laptop = rig.world().AddMachine("laptop");
   std::optional<std::string> stopped;
@@ -124,9 +155,9 @@ class OldExpiries : public testing::Test {
 };
 
 TEST_F(OldExpiries, AClusterThatBeganAtFormat3IsNotAskedNorAreItsBackups) {
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackUpAtOldFormat();
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
-  Finish();
+  ASSERT_EQ(Offline(), "");
   EXPECT_FALSE(APushRenews("jobs"));
   rig.Must(RestoreAsBack());
 }
@@ -142,7 +173,7 @@ TEST_F(OldExpiries, AMixedLayoutServesOnButFinishesNoUpgrade) {
   EXPECT_EQ(Do({"SET", "lock", "v", "EX", "5"}), "OK");
   EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
               HasSubstr("add a host on a second machine, such as etcd or worker"));
-  EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(Format::kV3));
+  EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(kOldestLiveFormat));
   rig.machine(4).Kill();
   rig.Start(4);
   world.RunFor(20s);
@@ -150,7 +181,23 @@ TEST_F(OldExpiries, AMixedLayoutServesOnButFinishesNoUpgrade) {
   EXPECT_EQ(Do({"SET", "lock", "v", "EX", "5"}), "OK");
 }
 
-TEST_F(OldExpiries, FinishingAsksAboutADatabaseFromBeforeTheLastUpgradeAndItsCopies) {
+// A stopped cluster can't be given a host on a second machine.
+TEST_F(OldExpiries, AMigrationLeavesAMixedLayoutWhereItServes) {
+  for (std::size_t host = 1; host < Rig::kHosts; ++host) {
+    rig.machine(host).Kill();
+    host::Options options = rig.OptionsOf(host);
+    options.self.peer = fmt::format("host-0:{}", 10 + host);
+    rig.Start(host, options);
+    world.RunFor(20s);
+  }
+  MarkUpgraded();
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
+  EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(kOldestLiveFormat));
+  Finish();  // The hosts are back on their own machines, and the answer stands.
+  EXPECT_EQ(rig.Record().settings.retention.at(0).old_expiries, ExpiryOwner::kFamily);
+}
+
+TEST_F(OldExpiries, AMigrationAsksAboutADatabaseFromBeforeTheLastUpgradeAndItsCopies) {
   MarkUpgraded();
   world.RunFor(1s);
   rig.Must(CloneDatabase(rig.admin(), "acme", "copy"));
@@ -160,20 +207,20 @@ TEST_F(OldExpiries, FinishingAsksAboutADatabaseFromBeforeTheLastUpgradeAndItsCop
   rig.Must(rig.admin().catalog().Create(later));
   std::vector<Created> created;
   rig.Must(CreateDatabases(rig.admin(), {.names = {"made"}, .from = "copy"}, created));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
+  EXPECT_THAT(Offline(),
               HasSubstr(": acme/default, copy/default, made/default. "));
   EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(Format::kV3));
 }
 
 TEST_F(OldExpiries, IfTheyAreTheTenantsAWriteLeavesThem) {
   MarkUpgraded();
-  Finish(Say(ExpiryOwner::kTenant));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
   EXPECT_FALSE(APushRenews("jobs"));
 }
 
 TEST_F(OldExpiries, IfTheyAreTheFamilysAWriteRenewsThemButNotOneThatTheTenantGivesLater) {
   MarkUpgraded();
-  Finish(Say(ExpiryOwner::kFamily));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
   for (const char* key : {"logged", "rewritten"}) {
     Do({"RPUSH", key, "own"});
     Do({"EXPIRE", key, "200"});
@@ -191,26 +238,26 @@ TEST_F(OldExpiries, IfTheyAreTheFamilysAWriteRenewsThemButNotOneThatTheTenantGiv
 
 TEST_F(OldExpiries, ARestoreAsksAboutABackupOfFormat3ThatMayHaveSome) {
   MarkUpgraded();
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  Finish(Say(ExpiryOwner::kTenant));
+  BackUpAtOldFormat();
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("--old-expiries back/default=family"));
   rig.Must(RestoreAsBack(Say(ExpiryOwner::kFamily)));
   rig.Use("back");
   EXPECT_TRUE(APushRenews("jobs"));
 }
 
-TEST_F(OldExpiries, OneThatIsRestoredBeforeTheUpgradeIsFinishedIsAskedAboutThen) {
+TEST_F(OldExpiries, OneThatWasRestoredBeforeTheUpgradeIsAskedAboutThen) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   BackupFolder folder(rig.desk().disk());
   rig.Must(folder.SetOwner(DbId{7}));  // It is another cluster's.
   rig.Must(RestoreAsBack());
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("back/default"));
+  EXPECT_THAT(Offline(), HasSubstr("back/default"));
 }
 
 TEST_F(OldExpiries, ABackupThatSpansTheUpgradeIsAskedAbout) {
   MarkUpgraded();
   BackUpUntilItHasAFile();
-  Finish(Say(ExpiryOwner::kFamily));
+  Finish(Name(ExpiryOwner::kFamily));
   ASSERT_EQ(GoOn(), "");
   BackupFolder folder(laptop.disk());
   rig.Must(folder.SetOwner(DbId{7}));  // As in another cluster.
@@ -221,19 +268,17 @@ TEST_F(OldExpiries, ABackupThatSpansTheUpgradeIsAskedAbout) {
 
 TEST_F(OldExpiries, SoIsOneThatVersion04TookForItsOwnFormat) {
   MarkUpgraded();
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  Finish(Say(ExpiryOwner::kFamily));
-  BackupFolder folder(rig.desk().disk());
-  BackupIndex index = rig.Must(folder.ReadIndex()).value();
-  index.partitions.front().format = Format::kV4;
-  rig.Must(folder.Commit(index));
+  BackUpAtOldFormat();
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
+  old_format = Format::kV4;
+  MakeOld(rig.desk().disk());
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
 }
 
 TEST_F(OldExpiries, ARestoreThatIsRepeatedWithTheOtherAnswerIsNotTakenForFresh) {
   MarkUpgraded();
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  Finish(Say(ExpiryOwner::kFamily));
+  BackUpAtOldFormat();
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
   rig.desk().Spawn([](auto restore) -> Task<> {
     (void)co_await restore;
   }(RestoreAsBack(Say(ExpiryOwner::kTenant))));
@@ -251,7 +296,7 @@ TEST_F(OldExpiries, AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack) {
   EXPECT_THAT(inspect().prepared, testing::IsEmpty());
   const auto answer_too_late = [&](std::vector<ExpiryQuestion>& questions) {
     rig.machine(4).Kill();
-    return Say(ExpiryOwner::kFamily)(questions);
+    return Name(ExpiryOwner::kFamily)(questions);
   };
   ASSERT_THAT(Refusal(FinishUpgrade(rig.admin(), answer_too_late)), HasSubstr("not ready"));
   EXPECT_THAT(inspect().maybe_prepared, testing::ElementsAre("host-4"));
@@ -262,7 +307,10 @@ TEST_F(OldExpiries, AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack) {
 
 TEST_F(OldExpiries, AnUpgradeThatIsRepeatedWithTheOtherAnswerFails) {
   MarkUpgraded();
-  Finish(Say(ExpiryOwner::kTenant));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
+              HasSubstr("acme/default are the tenant's"));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
   EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
               HasSubstr("acme/default are the tenant's"));
   Finish(Say(ExpiryOwner::kTenant));
@@ -273,8 +321,9 @@ TEST_F(OldExpiries, ARestoreThatTheUpgradeOvertakesAsksByItself) {
   MarkUpgraded();
   BackUpUntilItHasAFile();
   ASSERT_EQ(GoOn(), "");
+  MakeOld(laptop.disk());
   RestoreUntil([&] { return progress.starts_with("checking file"); }, ExpiryOwner::kFamily);
-  Finish(Say(ExpiryOwner::kFamily));
+  Finish(Name(ExpiryOwner::kFamily));
   if (const std::string refusal = GoOn(); !refusal.empty()) {
     ASSERT_THAT(refusal, HasSubstr("run this again"));
     ASSERT_EQ(RestoreWith(ExpiryOwner::kFamily), "");
@@ -285,10 +334,10 @@ TEST_F(OldExpiries, ARestoreThatTheUpgradeOvertakesAsksByItself) {
 
 TEST_F(OldExpiries, OneByVersion03MustBeRunAgain) {
   MarkUpgraded();
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackUpAtOldFormat();
   BackupFolder folder(rig.desk().disk());
   const BackupIndex index = rig.Must(folder.ReadIndex()).value();
-  Finish(Say(ExpiryOwner::kFamily));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
   rig.Must(rig.admin().catalog().Create({.id = DbId{2},
                                          .version = 1,  // So that it gets no field of format 4.
                                          .name = "back",
@@ -307,9 +356,9 @@ TEST_F(OldExpiries, OneByVersion03MustBeRunAgain) {
 TEST_F(OldExpiries, AFamilyWhoseTtlWasRemovedIsAskedAboutToo) {
   MarkUpgraded();
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())), HasSubstr("acme/default"));
-  Finish(Say(ExpiryOwner::kFamily));
+  BackUpAtOldFormat();
+  EXPECT_THAT(Offline(), HasSubstr("acme/default"));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
   EXPECT_TRUE(APushRenews("jobs"));
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
@@ -320,39 +369,39 @@ TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithThe
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
   rig.Must(ChangeDatabase(rig.admin(), "acme",
                           {.add_families = {"queues"}, .family = "queues", .default_ttl = 1h}));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin())),
+  EXPECT_THAT(Offline(),
               HasSubstr("acme/default (none now), acme/queues."));
   // Nor does it take them for the tenant's, which would wipe a queue there.
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
               HasSubstr("acme/default (none now)."));
-  Finish(SayAndName(ExpiryOwner::kFamily, ExpiryOwner::kTenant));
+  ASSERT_EQ(Offline(SayAndName(ExpiryOwner::kFamily, ExpiryOwner::kTenant)), "");
   EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
   EXPECT_NE(Do({"TTL", "jobs"}), "-1");
-  Finish(Say(ExpiryOwner::kFamily));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
 }
 
 // Bug 2.4. Version 0.4 raised the format, and did not ask.
 TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
   MarkUpgraded();
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
-  rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
+  old_format = Format::kV4;
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
-  EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
               HasSubstr("acme/default"));
-  Finish(SayAndName(ExpiryOwner::kTenant, ExpiryOwner::kFamily));
+  ASSERT_EQ(Offline(SayAndName(ExpiryOwner::kTenant, ExpiryOwner::kFamily)), "");
   EXPECT_TRUE(APushRenews("jobs"));
 }
 
 // Bug 22.62.
 TEST_F(OldExpiries, OneAnswerForTheRestLeavesThoseThatVersion04Got) {
   MarkUpgraded();
-  rig.Must(rig.admin().catalog().RaiseFormat(Format::kV4));
+  old_format = Format::kV4;
   rig.Change([](catalog::Database& record) {
     record.settings.retention[0].old_expiries = ExpiryOwner::kFamily;
   });
   rig.Must(ChangeDatabase(rig.admin(), "acme",
                           {.add_families = {"cache"}, .family = "cache", .default_ttl = 1h}));
-  ASSERT_EQ(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kTenant))), "");
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
   EXPECT_EQ(rig.Record().settings.RetentionOf("cache").old_expiries, ExpiryOwner::kTenant);
   EXPECT_TRUE(APushRenews("jobs"));
 }
@@ -361,8 +410,8 @@ TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {
   MarkUpgraded();
   rig.Change([](catalog::Database& record) { record.settings.retention.clear(); });
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.add_families = {"more"}}));
-  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
-  Finish();
+  BackUpAtOldFormat();
+  ASSERT_EQ(Offline(), "");
   rig.Must(RestoreAsBack());
 }
 
@@ -370,7 +419,7 @@ TEST_F(OldExpiries, ABackupThatNeverHadATtlIsNotAskedAbout) {
 TEST_F(OldExpiries, ACopyThatWasBegunDuringTheUpgradeTakesItsSourcesAnswer) {
   MarkUpgraded();
   const catalog::Database source = rig.Record();
-  Finish(Say(ExpiryOwner::kFamily));
+  Finish(Name(ExpiryOwner::kFamily));
   rig.Must(BeginCopy(rig.admin(),
                      {.name = "copy",
                       .settings = source.settings,
@@ -384,7 +433,7 @@ TEST_F(OldExpiries, ACopyThatWasBegunDuringTheUpgradeTakesItsSourcesAnswer) {
 
 TEST_F(OldExpiries, ALaterBackupHasTheAnswer) {
   MarkUpgraded();
-  Finish(Say(ExpiryOwner::kFamily));
+  ASSERT_EQ(Offline(Say(ExpiryOwner::kFamily)), "");
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   rig.Must(RestoreAsBack());
   rig.Use("back");

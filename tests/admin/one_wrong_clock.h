@@ -131,14 +131,11 @@ class OneWrongClock : public ::testing::Test {
     for (std::size_t host = 0; host < Rig::kHosts; ++host) rig.machine(host).runtime().SetDrift(0);
   }
   // One machine, in one boot. A host keeps to that format until it restarts.
-  void KeepTheOnlyClock(Format format = kNewestFormat) {
+  void KeepTheOnlyClock() {
     PutHostsBesideThePrimary();
     ShareTheBootClock();
     StartAll();
     rig.world().RunFor(1min);
-    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-      rig.machine(host).runtime().set_format(format);
-    }
     PutTheRestBesideThePrimary();
   }
   void StartAllAfterAReboot() {

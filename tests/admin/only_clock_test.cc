@@ -25,7 +25,7 @@ class TheOnlyClock : public OneWrongClock {
     deleted_ = rig.world().WallTime();
   }
   void PurgeByAFastClock() {
-    KeepTheOnlyClock(format_);
+    KeepTheOnlyClock();
     Rest();
     SetError(5min);
     rig.world().RunFor(3s);  // Until the step is believed.
@@ -34,7 +34,6 @@ class TheOnlyClock : public OneWrongClock {
   }
   bool Sound() { return MostClaimed() <= deleted_ || rig.Search("a-doomed-value").empty(); }
 
-  Format format_ = kNewestFormat;
   Instant deleted_;
 };
 
@@ -81,19 +80,6 @@ TEST_F(TheOnlyClock, ClaimsNothingWhileItIsFastIfTheOperatorsIsNot) {
   EXPECT_LE(rig.MostClaimed("acme"), deleted_);
 }
 
-// Format 3 has no room for an offset, so the database's time waits.
-class TheOnlyClockAtFormat3 : public TheOnlyClock {
- protected:
-  TheOnlyClockAtFormat3() { format_ = Format::kV3; }
-};
-
-TEST_F(TheOnlyClockAtFormat3, RefusesALifeThatItCouldNotKeep) {
-  EXPECT_THAT(rig.Do(0, {"SET", "k", "v", "EX", "1"}), HasSubstr("TRYAGAIN cannot set an expiry"));
-  EXPECT_THAT(rig.Do(0, {"PEXPIREAT", "k", MillisecondsIn(1min)}), HasSubstr("TRYAGAIN"));
-  ASSERT_EQ(rig.Do(0, {"SET", "k", "v", "EX", "600"}), "OK");
-  EXPECT_EQ(rig.Do(0, {"TTL", "k"}), "600");
-}
-
 TEST_F(TheOnlyClock, HasATimeThatRunsOnSoThatAPurgeEndsTheDoubt) {
   const Purge purge = rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_GE(purge.view.PurgedThrough(), deleted_);
@@ -107,14 +93,6 @@ TEST_F(TheOnlyClock, HasATimeThatRunsOnSoThatAPurgeEndsTheDoubt) {
   EXPECT_GT(view.PurgedThrough(), deleted_);
   EXPECT_FALSE(view.Ailing());
   EXPECT_LE(view.engine()->families[0].next_rewrite, view.asked + Rig::kInterval);
-}
-
-TEST_F(TheOnlyClockAtFormat3, ClaimsNothingUntilTheClocksCatchUp) {
-  rig.world().RunFor(10s);
-  const DatabaseView view = rig.Show("acme");
-  EXPECT_LE(view.PurgedThrough(), deleted_);
-  EXPECT_TRUE(view.Account().InDoubt());
-  EXPECT_THAT(view.WhyOverdue(), HasSubstr("ahead of every clock"));
 }
 
 TEST_F(TheOnlyClock, ClaimsNothingFalseAfterwards) {

@@ -265,12 +265,8 @@ TEST_F(UnreadTest, ARecordThatRemembersNothingNamesEverySilentHost) {
   EXPECT_THAT(Named(), IsEmpty());
 }
 
-TEST_F(UnreadTest, ARecordOfFormatThreeOrFromARebuildIsOneOfThose) {
+TEST_F(UnreadTest, ARecordFromARebuildIsOneOfThose) {
   EXPECT_TRUE(rig.Record().former_holders);
-  rig.desk().runtime().set_format(Format::kV3);
-  const auto created = rig.Must(rig.admin().catalog().Create({.id = DbId{2}, .name = "old"}));
-  EXPECT_FALSE(created.record.former_holders);
-  rig.desk().runtime().set_format(kNewestFormat);
   LoseTheCatalog();
   Rebuild();
   EXPECT_FALSE(rig.Record().former_holders);

@@ -115,37 +115,30 @@ TEST(Codec, EachFormatGetsTheFieldsThatItHad) {
   EXPECT_EQ(Decode<LateGrower>(Bytes(Encode(LateGrower{true, 9}))).value().latest, 9);
 }
 
-struct GrownInFormat4 {
-  static constexpr std::size_t kFieldsInV3 = 1;
+struct GrownInFormat6 {
+  static constexpr std::size_t kFieldsInV5 = 1;
 
   bool flag = false;
   int latest = 0;
 };
 
-// By this count the simulation tells that a field was set before the upgrade was finished.
-TEST(Codec, CountsEachFieldOfFormat4ThatItWrites) {
-  const std::uint64_t before = rare_count<"codec: a field of format 4">;
-  EXPECT_EQ(Encode(GrownInFormat4{true}), Encode(Earlier{true}));
-  EXPECT_EQ(rare_count<"codec: a field of format 4">, before);
-  EXPECT_NE(Encode(GrownInFormat4{true, 9}, Format::kV3), Encode(Earlier{true}));
-  EXPECT_EQ(rare_count<"codec: a field of format 4">, before + 1);
-}
-
-struct GrownInFormat5 {
-  static constexpr std::size_t kFieldsInV4 = 1;
+struct ReportGrownInFormat6 {
+  static constexpr std::size_t kFieldsInV5 = 1;
   static constexpr bool kAdvisory = true;
 
   bool flag = false;
   int latest = 0;
 };
 
-TEST(Codec, CountsEachFieldOfFormat5ThatItWrites) {
-  const std::uint64_t before = rare_count<"codec: a field of format 5">;
-  for (const Format format : {Format::kV3, Format::kV4})
-    EXPECT_EQ(Encode(GrownInFormat5{true, 9}, format), Encode(Earlier{true}));
-  EXPECT_EQ(rare_count<"codec: a field of format 5">, before);
-  EXPECT_NE(Encode(GrownInFormat5{true, 9}), Encode(Earlier{true}));
-  EXPECT_EQ(rare_count<"codec: a field of format 5">, before + 1);
+// By this count the simulation tells that a field was set before the upgrade was finished.
+TEST(Codec, CountsEachFieldOfFormat6ThatItWrites) {
+  const std::uint64_t before = rare_count<"codec: a field of format 6">;
+  EXPECT_EQ(Encode(GrownInFormat6{true}), Encode(Earlier{true}));
+  EXPECT_EQ(Encode(ReportGrownInFormat6{true, 9}, Format::kV5), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 6">, before);
+  EXPECT_NE(Encode(GrownInFormat6{true, 9}, Format::kV5), Encode(Earlier{true}));
+  EXPECT_NE(Encode(ReportGrownInFormat6{true, 9}), Encode(Earlier{true}));
+  EXPECT_EQ(rare_count<"codec: a field of format 6">, before + 2);
 }
 
 TEST(Codec, TellsALaterVersionFromDamage) {

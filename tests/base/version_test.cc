@@ -7,9 +7,9 @@ namespace {
 
 TEST(Version, ThisOneReadsTheNewestFormatAndEachReleaseItsOwn) {
   EXPECT_EQ(NewestFormatOf(Version()), kNewestFormat);
-  EXPECT_EQ(NewestFormatOf("0.5.0"), Format::kV5);
+  EXPECT_EQ(NewestFormatOf("0.5.0"), kOldestLiveFormat);
   EXPECT_EQ(NewestFormatOf("0.4.0"), Format::kV4);
-  EXPECT_EQ(NewestFormatOf("0.3.0"), kOldestLiveFormat);
+  EXPECT_EQ(NewestFormatOf("0.3.0"), Format::kV3);
 }
 
 TEST(Version, NothingIsAssumedOfOneThatIsUnknown) {

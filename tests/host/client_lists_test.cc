@@ -154,11 +154,6 @@ TEST_F(Connections, ManyListingsAtOnceAllGetAListWhileAHostIsSilent) {
     EXPECT_THAT(list.value().text, AllOf(HasSubstr("name=acme-0"), EndsWith(" incomplete=1\n")));
 }
 
-TEST_F(Connections, AreSaidToBeIncompleteUntilAnUpgradeIsFinished) {
-  cluster_.machine(0).runtime().set_format(Format::kV3);
-  EXPECT_THAT(List(), EndsWith(" incomplete=1\n"));
-}
-
 TEST_F(Connections, FailTheirHealthChecksOnceTheDatabaseIsDropped) {
   cluster_.Change([](catalog::Database& record) { record.dropped = true; });
   world_.RunFor(redis::kRevocationTime);

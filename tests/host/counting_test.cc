@@ -137,14 +137,6 @@ TEST_F(CountingFamilies, InABlockEachCountSeesTheWritesBeforeIt) {
   EXPECT_EQ(client_.Do({"EXEC"}), fmt::format("[{} 1 {}]", before_move_, after_move_));
 }
 
-TEST_F(CountingFamilies, UntilAnUpgradeIsFinishedABlockGetsAnError) {
-  cluster_.machine(3).runtime().set_format(Format::kV4);
-  EXPECT_EQ(Keyspace(), before_move_);
-  ASSERT_EQ(client_.Do({"MULTI"}), "OK");
-  ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
-  EXPECT_THAT(client_.Do({"EXEC"}), testing::StartsWith("[-ERR INFO keyspace cannot be used"));
-}
-
 TEST_F(Counting, ManySmallSlicesAreCountedThoughOneIsAlwaysBeingPurged) {
   cluster_.Change([](catalog::Database& record) {
     record.settings.interval = 5s;

@@ -238,13 +238,6 @@ TEST_F(DepartedClients, NorDoesOneWhoseCloseIsBehindMuchInput) {
   EXPECT_EQ(AfterPassing(3, 4000), "newer");
 }
 
-TEST_F(DepartedClients, NorDoesOneThatIsForwardedBeforeFormat5) {
-  for (std::size_t host = 0; host < 4; ++host)
-    cluster_.machine(host).runtime().set_format(Format::kV4);
-  ASSERT_EQ(AfterPassing(0, 0), "newer");
-  EXPECT_EQ(AfterPassing(3, 0), "newer");
-}
-
 // Bug 24.2.
 TEST_F(DepartedClients, NorDoesOneThatWaitedBehindBulkWrites) {
   for (std::size_t host = 0; host < 3; ++host) {

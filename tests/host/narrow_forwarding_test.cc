@@ -129,15 +129,10 @@ TEST_F(NarrowForwarding, ALongRoundTripAloneDoesNotNarrowALink) {
   }
   Tenant client(cluster_, laptop_, 1);
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", value}), "OK");
-  const auto time_get = [&](Format format) {
-    cluster_.machine(0).runtime().set_format(format);
-    const Instant began = world_.WallTime();
-    EXPECT_TRUE(client.Do({"GET", "k"}) == value);
-    return world_.WallTime() - began;
-  };
-  const Duration whole = time_get(Format::kV4);
+  const Instant began = world_.WallTime();
+  EXPECT_TRUE(client.Do({"GET", "k"}) == value);
   // The window must double six times.
-  EXPECT_LT(time_get(Format::kV5), whole + (7 * 80ms));
+  EXPECT_LT(world_.WallTime() - began, kInOnePiece + (7 * 80ms));
 }
 
 }  // namespace

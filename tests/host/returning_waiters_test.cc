@@ -12,8 +12,7 @@ namespace {
 
 using Command = std::vector<std::string>;
 
-// Before format 5, backups are not told who is blocked.
-constexpr std::array kFormats{Format::kV4, Format::kV5};
+constexpr std::array kFormats{kOldestLiveFormat, kNewestFormat};
 
 // Host 3 has no replica, and is further away than the others.
 struct Story {
@@ -79,6 +78,22 @@ TEST(ReturningWaiters, NoCommandPassesThemAtANewPrimary) {
   }
 }
 
+TEST(ReturningWaiters, NorAtOneThatHasRestartedAndWasNotToldOfThem) {
+  for (const Command& next : {Command{"DEL", "q"}, Command{"LPOP", "q"}, Command{"FLUSHDB"}}) {
+    Story story;
+    Tenant& waiter = story.Block(3);
+    story.cluster.machine(3).runtime().Pause();
+    story.RestartReplicas();
+    story.AwaitSuccessor();
+    Tenant& client = story.Connect(1);
+    ASSERT_EQ(client.Do({"RPUSH", "q", "job"}), "1");
+    client.Send(next);
+    story.world.RunFor(50ms);
+    story.cluster.machine(3).runtime().Resume();
+    EXPECT_EQ(waiter.Receive(), "[q job]") << next.front();
+  }
+}
+
 TEST(ReturningWaiters, NorAfterAMove) {
   for (const Format format : kFormats) {
     for (const std::size_t host : {0, 2, 3}) {
@@ -94,14 +109,13 @@ TEST(ReturningWaiters, NorAfterAMove) {
 }
 
 TEST(ReturningWaiters, APushThatIsReplayedKeepsTheirTurn) {
-  Story story(Format::kV4);
+  Story story;
   Tenant& waiter = story.Block(3);
   story.cluster.machine(0).network().Cut(story.cluster.machine(3).network());
   story.world.RunFor(1500ms);
   ASSERT_EQ(story.client.Do({"RPUSH", "q", "job"}), "1");
-  story.Kill();
-  story.world.RunFor(5ms);
-  EXPECT_EQ(story.client.Do({"DEL", "q"}), "0");
+  story.RestartReplicas();  // So the next primary knows of the push only from its log.
+  EXPECT_EQ(story.Connect(1).Do({"DEL", "q"}), "0");
   EXPECT_EQ(waiter.Receive(), "[q job]");
 }
 
@@ -155,16 +169,16 @@ TEST(ReturningWaiters, NorForClientsThatHaveLeftOrDiedWithThePrimary) {
   EXPECT_LT(story.TimeTwice({"RPUSH", "q", "job"}), 100ms);
 }
 
-TEST(ReturningWaiters, AMoveIsBriefEvenIfTheHeirWasNotToldWhoIsBlocked) {
-  Story story(Format::kV4);
+TEST(ReturningWaiters, AMoveIsBrief) {
+  Story story;
   story.Move();
   story.AwaitSuccessor();
   EXPECT_LT(story.TimeTwice({"HINCRBY", "h", "f", "1"}), 200ms);
 }
 
 // What the first of two waiters gets of `a` and `b`, if it is the later to come back.
-std::string ShareOfFirst(Format format, void (Story::*change)()) {
-  Story story(format, 5);
+std::string ShareOfFirst(void (Story::*change)()) {
+  Story story(Format::kV5, 5);
   Tenant& first = story.Block(3);
   story.Block(4);
   story.cluster.machine(3).runtime().Pause();
@@ -177,26 +191,21 @@ std::string ShareOfFirst(Format format, void (Story::*change)()) {
 }
 
 TEST(ReturningWaiters, TheyKeepTheirOrderAtAPrimaryThatWasNotToldOfThem) {
-  ASSERT_EQ(ShareOfFirst(Format::kV5, &Story::Kill), "[q a]");
-  for (const std::string& share : {ShareOfFirst(Format::kV4, &Story::Kill),
-                                   ShareOfFirst(Format::kV5, &Story::RestartReplicas)}) {
-    ASSERT_TRUE(share.starts_with("[q ")) << share;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, "[q a]") << "bug 22.1", "bug 22.1");
-  }
+  ASSERT_EQ(ShareOfFirst(&Story::Kill), "[q a]");
+  const std::string share = ShareOfFirst(&Story::RestartReplicas);
+  ASSERT_TRUE(share.starts_with("[q ")) << share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share, "[q a]") << "bug 22.1", "bug 22.1");
 }
 
 TEST(ReturningWaiters, NobodyWaitsAtSuchAPrimaryIfNobodyWasBlocked) {
-  for (const auto& [format, change] :
-       {std::pair(Format::kV4, &Story::Kill), std::pair(Format::kV5, &Story::RestartReplicas)}) {
-    Story story(format);
-    (story.*change)();
-    story.AwaitSuccessor();
-    Tenant& client = story.Connect(1);
-    const Duration began = story.world.elapsed();
-    for (const char* sum : {"1", "2"}) ASSERT_EQ(client.Do({"HINCRBY", "h", "f", "1"}), sum);
-    const Duration took = story.world.elapsed() - began;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 100ms) << "bug 22.170", "bug 22.170");
-  }
+  Story story;
+  story.RestartReplicas();
+  story.AwaitSuccessor();
+  Tenant& client = story.Connect(1);
+  const Duration began = story.world.elapsed();
+  for (const char* sum : {"1", "2"}) ASSERT_EQ(client.Do({"HINCRBY", "h", "f", "1"}), sum);
+  const Duration took = story.world.elapsed() - began;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 100ms) << "bug 22.170", "bug 22.170");
 }
 
 }  // namespace

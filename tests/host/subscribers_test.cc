@@ -133,7 +133,7 @@ class NewSubscribers : public Subscribers, public ::testing::WithParamInterface<
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, NewSubscribers, ::testing::Values(Format::kV3, Format::kV4));
+INSTANTIATE_TEST_SUITE_P(Formats, NewSubscribers, ::testing::Values(kOldestLiveFormat, kNewestFormat));
 
 TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
   Tenant& subscriber = BeginToSubscribe();

@@ -119,7 +119,7 @@ Result<> CheckCanStart(const ClusterFile& cluster) {
 }
 
 // The format of a cluster that has yet to be migrated, as far as its files show with etcd down. A
-// host's label shows an upgrade that version 0.3 has finished.
+// host's label shows an upgrade that an earlier release has finished.
 std::optional<Format> FindOldFormat(const ClusterFile& cluster) {
   if (cluster.first_format >= kOldestLiveFormat) return std::nullopt;
   std::optional<Format> newest;
@@ -139,11 +139,10 @@ std::optional<Format> FindOldFormat(const ClusterFile& cluster) {
 Result<> CheckMigrated(const ClusterFile& cluster, const fs::path& dir) {
   const std::optional<Format> format = FindOldFormat(cluster);
   if (!format) return {};
-  return Fail(
-      ErrorKind::kInvalid,
-      "the cluster in {0} is at format {1}, and this version of Neap runs only at format "
-      "{2} or later. Run `neap down --dir {0}`, and then `neap upgrade --offline --dir {0}`",
-      dir.native(), NumberOf(*format), NumberOf(kOldestLiveFormat));
+  const std::string remedy = fmt::format(
+      "Run `neap down --dir {0}`, and then `neap upgrade --offline --dir {0}`", dir.native());
+  return Fail(ErrorKind::kInvalid, "{}",
+              catalog::DescribeOldFormat("the cluster in " + dir.native(), *format, remedy));
 }
 
 // One that was started by hand would hold its port or its folder.

@@ -76,11 +76,7 @@ Outcome DescribeMigration(const admin::Migrated& migrated) {
         "The cluster is now at format {}. Start its nodes on version {}. Each host raises its data "
         "folders as it starts.\n",
         NumberOf(migrated.to), Version());
-    if (!finished) {
-      outcome.text +=
-          "The catalog may not know every database. Once the hosts run, run `neap catalog "
-          "rebuild`.\n";
-    }
+    if (!finished) outcome.text += fmt::format("Once they run: {}.\n", migrated.obstacle);
   }
   if (!finished) {
     outcome.text +=
@@ -154,13 +150,13 @@ void AddUpgradeCommand(CLI::App& neap) {
   // keep it. See journal/formats.md.
   CLI::Option* const finish = command.add_flag(
       "--finish", options.finish, "Move to the newest format. No node can go back afterwards");
-  // Lets this version run a cluster of format 1 or 2; there is no figure. It is off since it needs
+  // Lets this version run a cluster of formats 1 to 4; there is no figure. It is off since it needs
   // an outage, and ends the way back. Turn it on when a node asks for it. See
   // journal/offline-migration.md.
   CLI::Option* const offline =
       command
           .add_flag("--offline", options.offline,
-                    "Migrate a stopped cluster from format 1 or 2, with no way back")
+                    "Migrate a stopped cluster from formats 1 to 4, with no way back")
           ->excludes(finish);
   AddPath(command, "--dir", options.dir, "With --offline: the folder of a cluster from `neap up`")
       ->needs(offline);

@@ -10,10 +10,9 @@
 namespace neap::host {
 
 // Gives an image the setback and the clock that go with its times.
-void Stamp(Image& image, const clock::DatabaseTime& time, const clock::Mark& own, Format format);
+void Stamp(Image& image, const clock::DatabaseTime& time, const clock::Mark& own);
 
 // The copy's first primary checks its clock, as if the database had been its own.
-[[nodiscard]] replication::Seed SeedOf(Image image, std::vector<files::FileRef> files,
-                                       Format format);
+[[nodiscard]] replication::Seed SeedOf(Image image, std::vector<files::FileRef> files);
 
 }  // namespace neap::host

@@ -48,12 +48,11 @@ void TakeOldExpiries(engine::Settings& copy, const engine::Settings& source) {
   }
 }
 
-// A rebuild loses the notes. But only the commands of an earlier format give a copy TTLs of its own
+// A rebuild loses the notes. But only commands up to version 0.4 gave a copy TTLs of its own
 // before it has its data: see ChangeFamilies in admin/settings.cc.
-Task<Result<bool>> FollowsTtls(catalog::Catalog& catalog, const catalog::Database& copy,
-                               Format format) {
+Task<Result<bool>> FollowsTtls(catalog::Catalog& catalog, const catalog::Database& copy) {
   NEAP_CO_LET(const bool inherited, co_await AreTtlsInherited(catalog.consensus(), copy));
-  if (inherited || format < Format::kV5) co_return inherited;
+  if (inherited) co_return true;
   NEAP_CO_LET(const catalog::Marks marks, co_await catalog.ReadMarks());
   co_return marks.rebuilt >= copy.created;
 }
@@ -152,8 +151,7 @@ bool MakeOrdinary(engine::Manifest& manifest) {
 Image ImageOf(const replication::Replica& replica, engine::Manifest manifest) {
   const replication::Primary& primary = *replica.primary();
   Image image{std::move(manifest), primary.logged_time()};
-  Stamp(image, *primary.clock().time(), replication::OwnMark(replica.context()),
-        replica.context().runtime.format());
+  Stamp(image, *primary.clock().time(), replication::OwnMark(replica.context()));
   return image;
 }
 
@@ -188,13 +186,12 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
   }
 }
 
-Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source,
-                           Format format) {
+Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source) {
   NEAP_CO_LET(const catalog::Database original, co_await catalog.Get(source));
   catalog::Database next = copy;
   TakeFamilies(next.settings, original.settings);
   TakeOldExpiries(next.settings, original.settings);
-  NEAP_CO_LET(const bool follows, co_await FollowsTtls(catalog, copy, format));
+  NEAP_CO_LET(const bool follows, co_await FollowsTtls(catalog, copy));
   if (follows) TakeTtls(next.settings, original.settings);
   if (follows && next.settings != copy.settings)
     NEAP_CO_TRY(co_await NoteTtlsInherited(catalog.consensus(), next));

@@ -47,7 +47,6 @@ Task<Result<CopiedImage>> CopyImage(io::Runtime& runtime, io::Network& network,
 // first, as they are once the source has been exported. It needs their TTLs of that moment
 // too, unless it was given others, and a clone its passwords. If the copy lacks any of these, this
 // gives it them and fails.
-Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source,
-                           Format format);
+Task<Result<>> MatchSource(catalog::Catalog& catalog, catalog::Database copy, DbId source);
 
 }  // namespace neap::host

@@ -110,7 +110,7 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
                                           child.id, Duration::zero()));
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
-  co_return SeedOf(std::move(image), std::move(files), runtime.format());
+  co_return SeedOf(std::move(image), std::move(files));
 }
 
 Task<Result<>> Splits::PrepareMembers(Database child) {

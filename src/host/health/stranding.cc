@@ -6,7 +6,6 @@
 
 #include "base/rare.h"
 #include "host/health/reach.h"
-#include "purge/former_folders.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -122,15 +121,6 @@ Task<> AskPrimariesForRecords(replication::Replicas& replicas) {
   }
 }
 
-// It may first have to tell the catalog which folder it is on. From format 5, a peer does that.
-bool CouldBack(const replication::Replica& replica) {
-  const Context& folder = replica.context();
-  if (folder.runtime.format() >= Format::kV5) return true;
-  catalog::Database noted = replica.record();
-  purge::NoteSuperseded(noted, folder.self, folder.id, folder.runtime.WallTime());
-  return noted == replica.record();
-}
-
 bool LeadsOthers(const replication::Replicas::Map::value_type& entry) {
   return entry.second->primary() != nullptr && entry.second->record().config.in_sync.size() > 1;
 }
@@ -202,7 +192,6 @@ Task<> WatchForDeafness(replication::Replicas& replicas) {
       spdlog::warn("others are asked to lead, since this host can't reach etcd and they can");
     }
     for (const auto& [id, replica] : replicas.all() | std::views::filter(LeadsOthers)) {
-      if (!CouldBack(*replica)) continue;
       for (const NodeName& host : replica->record().config.in_sync) {
         if (host == context.self) continue;
         if (rpc::Channel* const channel = context.links.To(host)->channel()) {

@@ -38,7 +38,7 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
       if (Missed(state) && (!worst || Lateness(state) > Lateness(worst->rewrite)))
         worst = {.db = record.name, .rewrite = state, .missed_deadline = true};
     });
-    if (worst && runtime.format() >= Format::kV4) {
+    if (worst) {
       co_await time.Consult({});  // This host's clock may be the one that is wrong.
       worst->rewrite.finished = time.Now() - (runtime.Now() - looked);
       if (Missed(worst->rewrite)) log.Add(*std::move(worst));

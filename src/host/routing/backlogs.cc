@@ -51,8 +51,7 @@ void Backlogs::Sample(Duration lateness, bool ailing) {
         quickest_peer = name;
       }
     }
-    // An older peer makes no trial, and takes no blame.
-    if (quickest != nullptr && queue.lateness && context_.runtime.format() >= Format::kV5) {
+    if (quickest != nullptr && queue.lateness) {
       if (quickest->lateness) {
         common_ = std::max(common_, std::min(drag, DragOf(*quickest, lateness)));
         if (common_ >= kLeastDrag && trying_.empty()) trying_.Spawn(TryPeers(peer, quickest_peer));

@@ -54,10 +54,6 @@ class CallBacks::Forwarder {
   [[nodiscard]] bool failed() const { return failed_ || channel_.expired(); }
   void Allow(Duration patience) { patience_ = std::max(patience_, patience); }
   void Add(Unlogged& write) {
-    if (write.tag_.request == 0) {
-      stands_by_ = false;
-      return;
-    }
     writes_.emplace(write.tag_.request, &write);
     arrived_.push_back(write.tag_);
     if (!review_.pending()) review_.Set(kReviewPause, [this] { Review(); });
@@ -129,7 +125,7 @@ class CallBacks::Forwarder {
     witness->Want(beat);
     while (witness->answered_beat() < beat) co_await witness->renewed().Wait();
     const Instant latest = std::max(runtime.WallTime(), witness->sample().clock.latest);
-    if (!stands_by_ || latest >= earliest + kStandBy) co_return;
+    if (latest >= earliest + kStandBy) co_return;
     Rare<"host: the clocks stood in for a slow forwarder's answer">();
     call.excused = true;
     call.changed.NotifyAll();
@@ -141,7 +137,6 @@ class CallBacks::Forwarder {
   std::weak_ptr<rpc::Channel> channel_;
   Duration patience_{};
   bool failed_ = false;
-  bool stands_by_ = true;
   std::shared_ptr<Call> next_;
   std::list<std::weak_ptr<Call>> made_;  // Unlogged writes keep theirs alive.
   boost::unordered_flat_map<std::uint64_t, Unlogged*> writes_;  // By request.

@@ -8,7 +8,7 @@
 // may have run anything before it came.
 //
 // A slow forwarder would so slow all. But one that has answered a call about a write gives it up no
-// sooner than AtMost(kStandBy) later, from format 5. So for other requests it is as good as an
+// sooner than AtMost(kStandBy) later. So for other requests it is as good as an
 // answer if two machines' clocks, of which one is right, show that less than that has passed.
 //
 // The answer to a write's first call also says whether its client has gone: see host/write_order.h.
@@ -29,7 +29,7 @@ namespace neap::host {
 
 inline constexpr Duration kStandBy = replication::kLease;
 
-// What a forwarded write is known by, from format 5.
+// What a forwarded write is known by.
 struct WriteTag {
   std::uint64_t request = 0;  // Zero if it has none.
   // A primary logs it after this entry, or not at all.

@@ -27,8 +27,7 @@ Task<Result<>> AddClientsOf(replication::Context& context, const NodeName& host,
 }  // namespace
 
 Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, ListClients request) {
-  // Hosts of version 0.3 can't be asked.
-  if (context.runtime.format() < Format::kV4 || !context.directory.ready())
+  if (!context.directory.ready())
     co_return std::string(redis::kIncompleteListLine);
   std::string lines;
   bool incomplete = false;

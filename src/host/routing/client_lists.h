@@ -11,7 +11,6 @@
 
 namespace neap::host {
 
-// From format 4.
 struct ListClients {
   static constexpr std::size_t kFieldsInV5 = 1;
   static constexpr rpc::Type kType = 102;

@@ -22,10 +22,8 @@ struct WatchWrites {
   std::uint64_t request = 0;
 };
 
-// Zero before format 5.
-std::uint64_t NumberRequest(io::Runtime& runtime) {
-  return runtime.format() >= Format::kV5 ? runtime.random().Next() | 1 : 0;
-}
+// Never zero.
+std::uint64_t NumberRequest(io::Runtime& runtime) { return runtime.random().Next() | 1; }
 
 }  // namespace
 
@@ -55,7 +53,7 @@ OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::C
       caller_(caller),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
-  if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
+  finder.sent_.emplace(tag_.request, this);
 }
 
 OutcomeFinder::Sent::~Sent() { finder_.sent_.erase(tag_.request); }

@@ -687,7 +687,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
     if (const Duration left = DeadlineOf(batch, caller, started) - runtime.Now();
-        write && request != 0 && left > 0s) {
+        write && left > 0s) {
       auto found =
           co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));
       if (found) reply = std::move(found);

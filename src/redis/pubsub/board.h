@@ -58,7 +58,7 @@ struct Fetch {
 
   std::uint64_t listener = 0;
   std::uint64_t after = 0;
-  bool wants_time = false;  // From format 4.
+  bool wants_time = false;  // Always set.
 };
 
 struct Delivery {

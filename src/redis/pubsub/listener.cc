@@ -1,14 +1,11 @@
 #include "redis/pubsub/listener.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/codec.h"
 #include "base/rare.h"
 #include "clock/reading.h"
 #include "redis/blocking.h"
-#include "redis/limits.h"
-#include "redis/pending_batch.h"
 
 namespace neap::redis::pubsub {
 namespace {
@@ -20,17 +17,9 @@ constexpr Duration kStint = 100ms;
 // A subscription that has waited this long shares the fate of whatever fails before it.
 constexpr Duration kRequestPatience = 1s;
 
-// A primary of format 3 has no other way to tell its time while clocks disagree, or after they have
-// been set back.
-Task<Result<Instant>> AskTimeOfWait(Tenant& tenant, std::string absent_key) {
-  PendingBatch steps;
-  steps.Add(Access::kRead, 0,
-            std::array<std::string_view, 6>{"xread", "block", "1", "streams", absent_key, "$"});
-  NEAP_CO_LET(
-      const Aside answer,
-      co_await RunAside(tenant, steps.Seal({.room_bytes = kMaxMessageBytes, .may_wait = true})));
-  if (answer.footer.blocked) co_return answer.footer.blocked->vigil.since;
-  co_return Fail(ErrorKind::kUnavailable, "its primary cannot tell the time for now");
+Result<Instant> TimeOf(const Delivery& delivery) {
+  if (delivery.time) return *delivery.time;
+  return Fail(ErrorKind::kUnknown, "the primary's answer is malformed");
 }
 
 }  // namespace
@@ -203,15 +192,12 @@ Task<Result<>> Listener::FetchSome() {
   const Uptime sent = runtime_.Now();
   auto fetched = std::make_shared<Fetched>();
   fetched->after = through_.value_or(0);
-  const Fetch fetch{id_, fetched->after, runtime_.format() >= Format::kV4};
+  const Fetch fetch{id_, fetched->after, true};
   NEAP_CO_LET(Aside answer, co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(fetch)));
   fetched->reply = std::move(answer.reply);
   NEAP_CO_LET(fetched->delivery, Decode<Delivery>(fetched->reply));
-  std::optional<Instant> time = fetched->delivery.time;
-  if (!time) {
-    NEAP_CO_LET(time, co_await AskTime());
-  }
-  CountUnseenTime(sent, *time);
+  NEAP_CO_LET(const Instant time, TimeOf(fetched->delivery));
+  CountUnseenTime(sent, time);
   if (!Vouches(fetched->delivery.unbroken ? kTrustedLife : kTrustedMessageLife)) {
     CutOffAll();
     co_return {};
@@ -224,14 +210,11 @@ Task<Result<>> Listener::FetchSome() {
 }
 
 Task<Result<Instant>> Listener::AskTime() {
-  if (runtime_.format() < Format::kV4)
-    co_return co_await AskTimeOfWait(*tenant_, fmt::format(":listener:{}", id_));
   const Fetch nothing{id_, UINT64_MAX - 1, true};
   NEAP_CO_LET(const Aside answer,
               co_await RunAside(*tenant_, Access::kRead, kFetchStep, Encode(nothing)));
   NEAP_CO_LET(const auto delivery, Decode<Delivery>(answer.reply));
-  if (delivery.time) co_return *delivery.time;
-  co_return Fail(ErrorKind::kUnknown, "the primary's answer is malformed");
+  co_return TimeOf(delivery);
 }
 
 // Registrations and messages expire by the database's time. That outruns this host's count if its

@@ -60,11 +60,6 @@ Setup Setup::Draw(Random& random) {
   setup.two_folder_share = OneOf(random, {0.0, 0.0, 0.5, 1.0});
   setup.tended = random.Chance(0.5);
   setup.reads_by_lease = random.Chance(0.15);
-  if (setup.first_format == kNewestFormat && random.Chance(0.4)) {
-    setup.first_format = Format::kV4;
-    if (random.Chance(0.5)) setup.upgrade_after = random.Between(0s, setup.storm);
-    if (random.Chance(0.5)) setup.first_format = Format::kV5;
-  }
   return setup;
 }
 

@@ -7,26 +7,22 @@
 namespace neap::torture {
 namespace {
 
-static_assert(kOldestLiveFormat == Format::kV3 && kNewestFormat == Format::kV6);
+static_assert(kOldestLiveFormat == Format::kV5 && kNewestFormat == Format::kV6);
 
-// How often a field has been encoded that `format` does not have.
-std::uint64_t CountLaterFields(Format format) {
-  return (format < Format::kV4 ? rare_count<"codec: a field of format 4">.load() : 0) +
-         (format < Format::kV5 ? rare_count<"codec: a field of format 5">.load() : 0) +
-         rare_count<"codec: a field of format 6">;
-}
+// How often a field has been encoded that the earlier format does not have.
+std::uint64_t CountLaterFields() { return rare_count<"codec: a field of format 6">; }
 
 }  // namespace
 
 Upgrader::Upgrader(Cluster& cluster)
-    : cluster_(cluster), later_fields_(CountLaterFields(cluster.format)) {
+    : cluster_(cluster), later_fields_(CountLaterFields()) {
   if (const std::optional<Duration> delay = cluster.setup().upgrade_after) {
     scope_.Spawn(FinishAfter(*delay));
   }
 }
 
 Result<> Upgrader::Check() const {
-  if (cluster_.format == kNewestFormat || CountLaterFields(cluster_.format) == later_fields_)
+  if (cluster_.format == kNewestFormat || CountLaterFields() == later_fields_)
     return {};
   return Fail(ErrorKind::kInvalid, "a field that format {} lacks was written before the upgrade",
               NumberOf(cluster_.format));
