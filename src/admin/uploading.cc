@@ -90,8 +90,7 @@ class Upload {
       const Result<rpc::Done> taken = co_await WhileAlive(
           cluster_, member,
           terms_.log.segments == 0
-              ? channel->Call(host::Import{id, image_, id},
-                              kLongCall)
+              ? channel->Call(host::Import{id, image_, id}, kLongCall)
               : channel->Call(archive::ImportWithLog{id, image_, terms_.log.segments}, kLongCall));
       taken_ = taken.has_value();
       if (taken) co_return {};

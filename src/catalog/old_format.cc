@@ -54,9 +54,9 @@ Task<Result<bool>> HasTenure(io::Consensus& consensus, NodeName host, Start star
 }  // namespace
 
 std::string DescribeOldFormat(std::string_view what, Format format, std::string_view remedy) {
-  std::string text =
-      fmt::format("{} is at format {}, and this version of Neap runs only at format {} or later. {}",
-                  what, NumberOf(format), NumberOf(kOldestLiveFormat), remedy);
+  std::string text = fmt::format(
+      "{} is at format {}, and this version of Neap runs only at format {} or later. {}", what,
+      NumberOf(format), NumberOf(kOldestLiveFormat), remedy);
   if (format >= Format::kV3) {
     text +=
         ". Or, with no outage, first put version 0.5 on every node and run its `neap upgrade "

@@ -386,10 +386,10 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
   NEAP_CO_LET(CopiedImage copy,
-              co_await CopyImage(
-                  runtime_, network_, FilesOf(record.id), {primary->peer, primary->name}, source.id,
-                  record.id, std::min(source.settings.interval, record.settings.interval),
-                  [&] { return MatchSource(catalog_, record, source.id); }));
+              co_await CopyImage(runtime_, network_, FilesOf(record.id),
+                                 {primary->peer, primary->name}, source.id, record.id,
+                                 std::min(source.settings.interval, record.settings.interval),
+                                 [&] { return MatchSource(catalog_, record, source.id); }));
   if (!MakeOrdinary(copy.image.manifest))
     co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceSplit);
   co_return SeedOf(std::move(copy.image), std::move(copy.files));

@@ -364,8 +364,7 @@ Task<Result<rpc::Done>> Office::Receive(rpc::Channel& channel, Import request,
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
   if (MissesUpgrade(replica->record(), request)) {
     co_return Fail(ErrorKind::kInvalid,
-                   "the cluster has been upgraded, so run this again with version {}",
-                   Version());
+                   "the cluster has been upgraded, so run this again with version {}", Version());
   }
   const auto copy = [&]() -> Task<Result<replication::Seed>> {
     Image& image = request.image;

@@ -40,14 +40,32 @@ bool IsAmong(std::span<const DataCommand> commands, const Signature& signature) 
   });
 }
 
-// A primary of the last version lacks these commands, and would refuse all of their batch.
-bool AwaitsUpgrade(const Session& session, const Signature& signature) {
-  if (session.commons.runtime.format() >= Format::kV6) return false;
-  constexpr auto kOthers = std::to_array<std::string_view>(
-      {"delifeq", "dump", "hgetdel", "memory", "restore", "spublish"});
-  return IsAmong(ExpiringFieldCommands(), signature) || IsAmong(GeoCommands(), signature) ||
-         IsAmong(HyperLogLogCommands(), signature) ||
-         std::ranges::count(kOthers, signature.name) > 0;
+// The option in it that the last version lacks, if there is one.
+std::optional<std::string_view> FindNewOption(std::string_view command, Args args) {
+  if (args.size() <= 3) return std::nullopt;
+  if (command == "zrank" || command == "zrevrank") return "withscore";
+  const bool scan = command == "hscan";  // Its other options each take a word.
+  if (!scan && command != "set") return std::nullopt;
+  const std::string_view option = scan ? "novalues" : "ifeq";
+  for (std::size_t i = 3; i < args.size(); i += scan ? 2 : 1) {
+    if (IsWord(args[i], option)) return option;
+  }
+  return std::nullopt;
+}
+
+// The refusal of what a primary of the last version lacks, since that may refuse all of its batch.
+std::optional<std::string> AwaitsUpgrade(const Session& session, const Signature& signature,
+                                         Args args) {
+  if (session.commons.runtime.format() >= Format::kV6) return std::nullopt;
+  if (const auto option = FindNewOption(signature.name, args))
+    return NotUntilUpgrade(fmt::format("{} {}", signature.name, *option));
+  constexpr auto kOthers =
+      std::to_array<std::string_view>({"delifeq", "dump", "hgetdel", "memory", "psync", "replconf",
+                                       "restore", "restore-asking", "spublish", "sync"});
+  const bool is_new =
+      IsAmong(ExpiringFieldCommands(), signature) || IsAmong(GeoCommands(), signature) ||
+      IsAmong(HyperLogLogCommands(), signature) || std::ranges::count(kOthers, signature.name) > 0;
+  return is_new ? std::optional(NotUntilUpgrade(signature.name)) : std::nullopt;
 }
 
 // Why the command can't run, if it can't. The checks come in Redis's order.
@@ -63,7 +81,7 @@ std::optional<std::string> Objection(Session& session, const Signature& signatur
   if (session.tenant && session.tenant->dropped() && (flags & SessionCommand::kBeforeLogin) == 0) {
     return "ERR the database was dropped";
   }
-  if (AwaitsUpgrade(session, signature)) return NotUntilUpgrade(signature.name);
+  if (auto refusal = AwaitsUpgrade(session, signature, args)) return refusal;
   if (session.block && (flags & SessionCommand::kNotInBlock) != 0) {
     return "ERR Command not allowed inside a transaction";
   }
@@ -198,7 +216,7 @@ Session::~Session() { LogOut(); }
 const Signature* Session::Batchable(Args args) const {
   if (!tenant || block || in_short_block || only_listening() || lacks_family()) return nullptr;
   const Signature* const plain = SignatureIfPlain(args);
-  return plain == nullptr || AwaitsUpgrade(*this, *plain) ? nullptr : plain;
+  return plain == nullptr || AwaitsUpgrade(*this, *plain, args) ? nullptr : plain;
 }
 
 bool Session::Defer(Args args) {

@@ -130,8 +130,7 @@ clock::Reading PrimaryClock::Peek() const {
 }
 
 clock::Look PrimaryClock::Look() const {
-  clock::Look look{.source = SourceOf(context_.directory),
-                   .own = OwnMark(context_)};
+  clock::Look look{.source = SourceOf(context_.directory), .own = OwnMark(context_)};
   look.clocks = Peek();
   return look;
 }
@@ -193,9 +192,12 @@ bool PrimaryClock::JustSteppedBack() {
   Witnesses witnesses(context_.links, now);
   witnesses.Complete();
   return now - *behind_since_ < kPeersHeard ||
-         std::ranges::any_of(witnesses.clocks(), [gone_by](const clock::Reading& other) {
-           return other.earliest + clock::kSlack < gone_by && other.latest > other.earliest + 1s;
-         });
+         std::ranges::any_of(
+             witnesses.clocks(),
+             [gone_by](const clock::Reading& other) {
+               return other.earliest + clock::kSlack < gone_by &&
+                      other.latest > other.earliest + 1s;
+             });
 }
 
 void PrimaryClock::Conclude(const clock::Look& look) {

@@ -14,8 +14,7 @@ Task<Result<catalog::Database>> SwapThroughPeer(Context& context, catalog::Datab
   const std::optional<catalog::Start> start = context.incarnation.own();
   const bool distrusts_catalog =
       !context.commons.wound_back.empty() || context.catalog.consensus().frozen();
-  if (peers.empty() || !start ||
-      context.incarnation.over() || distrusts_catalog) {
+  if (peers.empty() || !start || context.incarnation.over() || distrusts_catalog) {
     co_return Fail(ErrorKind::kUnavailable, "no peer can change the record for {}", context.self);
   }
   const NodeName peer = peers[context.runtime.random().Below(peers.size())];

@@ -258,6 +258,8 @@ void Channel::EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert
   }
 }
 
+bool Channel::GoesInPieces(std::size_t frame_bytes) { return frame_bytes > kPieceBytes; }
+
 void Channel::EndInPieces(std::size_t start, const Header& header,
                           const std::vector<Encoder::Insert>& inserts) {
   const Bytes frame(out_.substr(start + kPrefixBytes));

@@ -161,7 +161,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     const std::size_t size = FrameBytes(start, inserts);
     if (size > kMaxMessageBytes) return Withhold(start, header);
     if constexpr (requires { Body::kMayBeOvertaken; }) {
-      if (size > kPieceBytes) return EndInPieces(start, header, inserts);
+      if (GoesInPieces(size)) return EndInPieces(start, header, inserts);
     }
     inserts.empty() ? EndFrame(start) : EndLargeFrame(start, inserts);
   }
@@ -193,6 +193,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void Withhold(std::size_t start, const Header& header);
   void EndFrame(std::size_t start);
   void EndLargeFrame(std::size_t start, const std::vector<Encoder::Insert>& inserts);
+  [[nodiscard]] static bool GoesInPieces(std::size_t frame_bytes);
   void EndInPieces(std::size_t start, const Header& header,
                    const std::vector<Encoder::Insert>& inserts);
   [[nodiscard]] Pieces& pieces();

@@ -101,8 +101,7 @@ TEST_F(CrossingTest, ACloneFollowsEachChangeOfItsSourcesTtls) {
       return Result<>();
     }));
     const catalog::Database copy = rig.Must(catalog.Find("copy"));
-    EXPECT_THAT(Refusal(host::MatchSource(catalog, copy, Rig::kDb)),
-                HasSubstr("has changed"));
+    EXPECT_THAT(Refusal(host::MatchSource(catalog, copy, Rig::kDb)), HasSubstr("has changed"));
     EXPECT_EQ(rig.Must(catalog.Get(copy.id)).settings.RetentionOf("default").max_ttl, ttl);
   }
 }

@@ -109,7 +109,7 @@ TEST_P(IncompleteFolder, OrUntilItIsDropped) {
   EXPECT_THAT(rig.Search("secret-"), IsEmpty());
 }
 
-// Otherwise a power loss could bring it back, and version 0.3 would refuse a sound folder.
+// Otherwise a power loss could bring it back.
 TEST_P(IncompleteFolder, TheFileThatBarsOlderVersionsThenGoesForGood) {
   LeaveItNoWholePeer();
   StopInMidCopy();

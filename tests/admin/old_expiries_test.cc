@@ -207,8 +207,7 @@ TEST_F(OldExpiries, AMigrationAsksAboutADatabaseFromBeforeTheLastUpgradeAndItsCo
   rig.Must(rig.admin().catalog().Create(later));
   std::vector<Created> created;
   rig.Must(CreateDatabases(rig.admin(), {.names = {"made"}, .from = "copy"}, created));
-  EXPECT_THAT(Offline(),
-              HasSubstr(": acme/default, copy/default, made/default. "));
+  EXPECT_THAT(Offline(), HasSubstr(": acme/default, copy/default, made/default. "));
   EXPECT_EQ(world.consensus().Get(layout::kFormat), layout::ToValue(Format::kV3));
 }
 
@@ -308,8 +307,7 @@ TEST_F(OldExpiries, AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack) {
 TEST_F(OldExpiries, AnUpgradeThatIsRepeatedWithTheOtherAnswerFails) {
   MarkUpgraded();
   ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
-  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
-              HasSubstr("acme/default are the tenant's"));
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)), HasSubstr("acme/default are the tenant's"));
   ASSERT_EQ(Offline(Say(ExpiryOwner::kTenant)), "");
   EXPECT_THAT(Refusal(FinishUpgrade(rig.admin(), Say(ExpiryOwner::kFamily))),
               HasSubstr("acme/default are the tenant's"));
@@ -369,11 +367,9 @@ TEST_F(OldExpiries, OneAnswerForAllLeavesTheExpiriesOfAFamilyBesideTheOneWithThe
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
   rig.Must(ChangeDatabase(rig.admin(), "acme",
                           {.add_families = {"queues"}, .family = "queues", .default_ttl = 1h}));
-  EXPECT_THAT(Offline(),
-              HasSubstr("acme/default (none now), acme/queues."));
+  EXPECT_THAT(Offline(), HasSubstr("acme/default (none now), acme/queues."));
   // Nor does it take them for the tenant's, which would wipe a queue there.
-  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
-              HasSubstr("acme/default (none now)."));
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)), HasSubstr("acme/default (none now)."));
   ASSERT_EQ(Offline(SayAndName(ExpiryOwner::kFamily, ExpiryOwner::kTenant)), "");
   EXPECT_EQ(Do({"RPUSH", "jobs", "new"}), "2");
   EXPECT_NE(Do({"TTL", "jobs"}), "-1");
@@ -386,8 +382,7 @@ TEST_F(OldExpiries, AQueueIsRenewedThoughVersion04PassedOverItsFamily) {
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 0s}));
   old_format = Format::kV4;
   rig.Must(ChangeDatabase(rig.admin(), "acme", {.default_ttl = 10min}));
-  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)),
-              HasSubstr("acme/default"));
+  EXPECT_THAT(Offline(Say(ExpiryOwner::kFamily)), HasSubstr("acme/default"));
   ASSERT_EQ(Offline(SayAndName(ExpiryOwner::kTenant, ExpiryOwner::kFamily)), "");
   EXPECT_TRUE(APushRenews("jobs"));
 }

@@ -88,6 +88,13 @@ TEST_F(OneClock, KnowsNothingAfterAReboot) {
   EXPECT_EQ(time_.setback().Discount(stamp), Instant{});
 }
 
+TEST_F(OneClock, NorOfTimesFromFormat3WhichNotedNoClock) {
+  Run(1s);
+  const Instant stamp = time_.log_time();
+  time_ = {Record{}, time_.setback(), stamp, source_, own_};
+  EXPECT_EQ(time_.setback().Discount(stamp), Instant{});
+}
+
 TEST_F(OneClock, NorOnceThereIsASecondMachineButThenKeepsItsTimesThroughReboots) {
   for (const bool stopped : {false, true}) {
     source_ = Source::kOneMachine;

@@ -2,10 +2,10 @@
 
 When a format gets a new version, add a sample beside the old ones, which must never change:
 
-    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/6
+    PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/7
 
 Version 0.1 wrote "1", 0.2 wrote "2-released", and so on to "5-released". Builds on the way to
-a release wrote "2", "3" and "5".
+a release wrote "2", "3", "5" and "6".
 """
 
 import base64
@@ -81,6 +81,26 @@ def check_kinds(client, age):
     assert client.xrange(f"{age}-stream") == [(b"7-1", {b"field": b"value"})]
 
 
+def write_growth(client, age):
+    """From format 6, the database "parts" has two partitions, and these at both ages. Each small
+    change to a value that is still in memory is logged as a patch."""
+    client.mset({f"{age}-{i}": i for i in range(40)})
+    client.set(f"{age}-text", b"".join(MEMBERS))
+    client.append(f"{age}-text", "!")
+    client.hset(f"{age}-fields", mapping={member: member for member in MEMBERS[:20]})
+    client.hset(f"{age}-fields", "late", "value")
+    client.execute_command("HEXPIREAT", f"{age}-fields", YEAR_2200, "FIELDS", 1, MEMBERS[0])
+
+
+def check_growth(client, age):
+    assert [client.get(f"{age}-{i}") for i in range(40)] == [b"%d" % i for i in range(40)]
+    assert client.get(f"{age}-text") == b"".join(MEMBERS) + b"!"
+    assert client.hgetall(f"{age}-fields") == {b"late": b"value", **{
+        member: member for member in MEMBERS[:20]}}
+    assert client.execute_command(
+        "HEXPIRETIME", f"{age}-fields", "FIELDS", 2, *MEMBERS[:2]) == [YEAR_2200, -1]
+
+
 def etcd(cluster, call, **fields):
     """A call to etcd's JSON gateway, with fields that are bytes."""
     context = ssl.create_default_context(cafile=cluster.authority)
@@ -144,6 +164,10 @@ def write_stages(cluster, backup):
     write_kinds(kinds, "rewritten")
     cluster.run("db", "purge", "kinds", "--wait")
     cluster.run("db", "backup", "kinds", "--to", backup.with_name("kinds-backup"))
+    parts = cluster.create("parts", "--partitions", 2, "--interval", "3000d")
+    write_growth(parts, "rewritten")
+    cluster.run("db", "purge", "parts", "--wait")
+    cluster.run("db", "backup", "parts", "--to", backup.with_name("parts-backup"))
     # With no worker, nothing merges the flushes that follow.
     cluster.kill("worker-0")
     cluster.run("host", "remove", "worker-0", "--yes")
@@ -158,6 +182,7 @@ def write_stages(cluster, backup):
     cluster.run("db", "drop", "dropped", "--yes")  # It has every database checkpointed.
     write(4)
     write_kinds(kinds, "logged")
+    write_growth(parts, "logged")
 
 
 def make(sample):

@@ -40,7 +40,7 @@ def wait_for_two_copies(cluster):
 def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     cluster = start_cluster("--hosts", 2, "--workers", 0)
     stored.install(sample, cluster)
-    if sample.name[0] in "12":
+    if sample.name[0] in "1234":
         assert "neap upgrade --offline" in refusal("up", "--dir", cluster.dir, "--detach")
         cluster.run("upgrade", "--offline")
     cluster.up()
@@ -48,6 +48,10 @@ def test_a_host_and_its_catalog_open(start_cluster, sample, tmp_path):
     check_values(cluster, "acme", len(stored.STAGES))
     cluster.run("db", "verify", "acme")
     names = {"1": ["acme"], "2": ["acme", "text"]}.get(sample.name, ["acme", "kinds", "text"])
+    if (sample / "parts-backup").exists():
+        names.insert(2, "parts")
+        for age in ("rewritten", "logged"):
+            stored.check_growth(cluster.redis("parts"), age)
     assert [(one["name"], one["interval_s"]) for one in cluster.json("db", "list")] == [
         (name, 3000 * 86400) for name in names]
     if "kinds" in names:
@@ -90,3 +94,6 @@ def test_a_backup_restores(shared_cluster, sample):
         name = f"kinds-{sample.name}"
         restore(name, "kinds-backup")
         stored.check_kinds(shared_cluster.redis(name), "rewritten")
+    if (sample / "parts-backup").exists():
+        restore(f"parts-{sample.name}", "parts-backup")
+        stored.check_growth(shared_cluster.redis(f"parts-{sample.name}"), "rewritten")

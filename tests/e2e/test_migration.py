@@ -1,4 +1,4 @@
-"""Clusters that the real versions 0.1 and 0.2 made are refused, and then migrate whole."""
+"""Clusters that the real versions 0.1 to 0.4 made are refused, and then migrate whole."""
 
 import base64
 import contextlib
@@ -19,10 +19,15 @@ from harness import NEAP, PASSWORD, ROOT, Cluster, neap, refusal
 from tools.local_cluster import is_running, wait_until
 
 RELEASE = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
-PROGRAMS = {"0.1": RELEASE / "neap", "0.2": RELEASE / "0.2" / "neap"}
+MIGRATED = ["0.1", "0.2", "0.3", "0.4"]
+PROGRAMS = {version: RELEASE / version / "neap" for version in [*MIGRATED, "0.5"]}
+PROGRAMS["0.1"] = RELEASE / "neap"
 COMMAND = "neap upgrade --offline"
 DATA = {f"key-{i:04}".encode(): os.urandom(60) * 2 for i in range(4000)}
-only_02 = pytest.mark.parametrize("version", ["0.2"], indirect=True)
+
+
+def only(*versions):
+    return pytest.mark.parametrize("version", versions, indirect=True)
 
 
 class KnownBug(AssertionError):
@@ -37,7 +42,7 @@ def running(version):
         yield
 
 
-@pytest.fixture(params=PROGRAMS)
+@pytest.fixture(params=MIGRATED)
 def version(request):
     if not PROGRAMS[request.param].exists():
         stop = pytest.fail if os.environ.get("CI") else pytest.skip
@@ -140,9 +145,8 @@ def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, versi
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("version", ["0.2", pytest.param("0.1", marks=pytest.mark.xfail(
-    reason="bug 12.44: nothing makes a host of 0.1 exit", raises=KnownBug, strict=True))],
-    indirect=True)
+@only("0.2", "0.3", "0.4", pytest.param("0.1", marks=pytest.mark.xfail(
+    reason="bug 12.44: nothing makes a host of 0.1 exit", raises=KnownBug, strict=True)))
 def test_hosts_that_were_only_paused_for_the_migration_exit(old, version, tmp_path):
     """Bug 12.44. A service manager then starts them from the new package."""
     described, paused = as_on_real_machines(old, tmp_path), ["host-1", "host-2"]
@@ -155,7 +159,7 @@ def test_hosts_that_were_only_paused_for_the_migration_exit(old, version, tmp_pa
                    20 if version == "0.1" else 60)
     except TimeoutError as error:
         raise KnownBug("they still run") from error
-    assert version == "0.1" or all("so this process gives way" in old.log(host) for host in paused)
+    assert version != "0.2" or all("so this process gives way" in old.log(host) for host in paused)
     with contextlib.ExitStack() as nodes:
         for host in old.names("host"):
             node = nodes.enter_context(subprocess.Popen([NEAP, *serve(old, host)]))
@@ -163,6 +167,7 @@ def test_hosts_that_were_only_paused_for_the_migration_exit(old, version, tmp_pa
         wait_until(lambda: old.json("db", "show", "acme")["state"] == "serving")
 
 
+@only("0.1", "0.2", "0.4")
 def test_on_real_machines_the_operator_vouches_for_silent_nodes(old, tmp_path):
     migrate = ("upgrade", "--offline", "--cluster", as_on_real_machines(old, tmp_path))
     old.kill("host-0", "host-1")
@@ -184,6 +189,7 @@ def test_on_real_machines_the_operator_vouches_for_silent_nodes(old, tmp_path):
         check_whole(old)
 
 
+@only("0.1", "0.2", "0.4")
 def test_the_migration_and_the_first_start_can_be_killed(old, tmp_path):
     """tests/admin/migration_test.cc cuts it off after each single write."""
     old.kill("host", "worker")
@@ -247,6 +253,7 @@ def test_an_old_cluster_whose_catalog_is_lost_migrates_and_is_rebuilt(old):
     check_whole(old)
 
 
+@only("0.1", "0.2")
 def test_a_purge_does_not_vouch_for_a_host_that_the_old_release_removed(old, version):
     with running(version):
         old.up("--hosts", 4)
@@ -260,7 +267,7 @@ def test_a_purge_does_not_vouch_for_a_host_that_the_old_release_removed(old, ver
     assert elsewhere["removed_hosts"] == ([] if version == "0.1" else ["host-2"])
 
 
-@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+@only("0.1")
 def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
     """Bug 20.27. It reads no format, and would make backups that purges know nothing of."""
     old.kill("host")
@@ -285,7 +292,7 @@ def test_version_01_cannot_run_a_cluster_that_has_been_migrated(old, version):
     assert old.create("later").incr("count") == 1
 
 
-@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+@only("0.1")
 def test_purges_allow_for_version_01_after_a_migration_without_a_catalog(old, version):
     """Bug 20.27. Then only the cluster file keeps it out, and each machine has its own."""
     with running(version):
@@ -308,7 +315,7 @@ def test_purges_allow_for_version_01_after_a_migration_without_a_catalog(old, ve
 @pytest.mark.release_only
 @pytest.mark.xfail(reason="bug 20.27: an empty catalog has nothing that keeps 0.1 out",
                    raises=KnownBug, strict=True)
-@pytest.mark.parametrize("version", ["0.1"], indirect=True)
+@only("0.1")
 def test_version_01_cannot_run_a_cluster_that_was_migrated_without_a_catalog(old, version):
     with running(version):
         old.down()
@@ -345,7 +352,7 @@ def a_push_renews(cluster, database):
     return [renews(cluster.redis(database, family=family)) for family in range(2)]
 
 
-@only_02
+@only("0.2")
 def test_the_operator_says_whose_old_expiries_are(old, version, tmp_path):
     with running(version):
         begin_queues(old)
@@ -372,18 +379,46 @@ def test_the_operator_says_whose_old_expiries_are(old, version, tmp_path):
     assert a_push_renews(old, "back") == [False, True]
 
 
-@only_02
-def test_finishing_asks_too_if_version_03_made_the_last_upgrade(old, version, monkeypatch):
+@only("0.2")
+def test_it_asks_too_if_version_03_made_the_last_upgrade(old, version):
     with running(version):
         begin_queues(old)
     old.kill("host", "worker")
-    monkeypatch.setitem(PROGRAMS, "0.3", RELEASE / "0.3" / "neap")
     with running("0.3"):
         old.up()
         old.run("upgrade", "--finish")
     old.kill("host", "worker")
+    assert "--old-expiries" in refusal("upgrade", "--offline", "--cluster", old.file)
+    old.run("upgrade", "--offline", "--old-expiries", "jobs=family,jobs/limits=tenant")
     old.up()
-    assert "--old-expiries" in refusal("upgrade", "--finish", "--cluster", old.file)
-    old.run("upgrade", "--finish", "--old-expiries", "jobs=family,jobs/limits=tenant")
     assert a_push_renews(old, "jobs") == [True, False]
+    check_whole(old)
+
+
+@only("0.3", "0.4")
+def test_it_asks_nothing_about_a_later_cluster_and_its_purges_know_every_copy(old, version):
+    with running(version):
+        begin_queues(old)
+    old.down()
+    old.run("upgrade", "--offline")
+    old.up()
+    assert a_push_renews(old, "jobs") == [True, False]
+    assert not old.json("db", "purge", "acme", "--wait")["elsewhere"]["unknown"]
+
+
+@only("0.3", "0.4")
+def test_the_way_through_the_last_release_needs_no_migration(old):
+    """A host that is given this version too soon names that way, and is taken back."""
+    with running("0.5"):
+        old.restart("host", "worker")
+        old.kill("host-0")
+    before = digest(old.dir / "host-0")
+    message = refusal(*serve(old, "host-0"))
+    assert COMMAND in message and "version 0.5" in message
+    assert digest(old.dir / "host-0") == before
+    with running("0.5"):
+        old.up()
+        old.run("upgrade", "--finish")
+    old.restart("host", "worker")
+    old.run("upgrade", "--finish")
     check_whole(old)

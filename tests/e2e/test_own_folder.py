@@ -10,10 +10,8 @@ from pathlib import Path
 import pytest
 import redis
 
-import harness
 from harness import neap, refusal
 from test_serve import all_ready, serving
-from test_upgrade import RELEASES
 from tools.local_cluster import is_running, wait_until
 
 
@@ -221,39 +219,6 @@ def test_a_folder_whose_labels_came_last_is_put_together_without_them(start_clus
     stop_with_the_only_copy(cluster)
     cluster.up()
     assert what_host_0_has(cluster).get("key") == b"value"
-
-
-def test_the_last_release_refuses_a_folder_whose_log_is_set_aside(start_cluster, monkeypatch):
-    """Its purges would miss those files."""
-    if not (RELEASES / "0.3" / "neap").exists():
-        stop = pytest.fail if os.environ.get("CI") else pytest.skip
-        stop("packaging/build-release has not built version 0.3")
-    old, new = str(RELEASES / "0.3" / "neap"), harness.NEAP
-    monkeypatch.setattr(harness, "NEAP", old)
-    cluster = start_cluster("--hosts", 2)
-    client = cluster.create("acme")
-    client.set("flushed", "value")
-    cluster.run("db", "purge", "acme", "--wait")
-    client.set("logged", "value")
-    folder = Path(cluster.node("host-0")["dir"])
-    stop_with_the_only_copy(cluster)
-    shutil.rmtree(folder / "checkpoints")
-
-    def start(program):
-        cluster.kill("host-0")
-        monkeypatch.setattr(harness, "NEAP", program)
-        return cluster.run("up", "--dir", cluster.dir, "--detach", check=False)
-
-    start(new)
-    assert any(folder.glob("log-set-aside/*"))
-    assert "checkpoints/ffffffffffffffff" in start(old).stderr
-
-    start(new)
-    cluster.run("db", "accept-loss", "acme", "--on", "host-0", "--yes")
-    wait_until(lambda: not (folder / "checkpoints/ffffffffffffffff").exists())
-    assert not any(folder.glob("*-set-aside/*"))
-    assert start(old).returncode == 0
-    assert cluster.redis("acme").set("key", "value")
 
 
 def test_the_original_of_a_copied_folder_is_named_until_it_is_given_up(start_cluster):

@@ -1,4 +1,4 @@
-"""A running cluster of 0.3, 0.4 or 0.5 is upgraded, taken back and upgraded, under load."""
+"""A running cluster of the last release is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
@@ -18,9 +18,11 @@ from tools.check.faults.network import Loopback
 from tools.local_cluster import wait_until
 
 RELEASES = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
-OLD_FORMATS = {"0.3": 3, "0.4": 4, "0.5": 5}
+RELEASE, OLD_FORMAT = "0.5", 5
 NEW_FORMAT = 6
 BUILD = Path(NEAP).parent
+# New commands that a host answers by itself, whatever the format.
+NEED_NO_PRIMARY = ("asking", "cluster", "latency", "readonly", "readwrite", "slowlog", "waitaof")
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
 
@@ -58,17 +60,12 @@ def purge_and_read(cluster, cold, changed):
         cluster.neap("db", "verify", name)
 
 
-@pytest.fixture(params=OLD_FORMATS)
-def release(request):
-    return request.param
-
-
 @pytest.fixture
-def old_cluster(tmp_path, port, release):
-    if not (RELEASES / release / "neap").exists():
+def old_cluster(tmp_path, port):
+    if not (RELEASES / RELEASE / "neap").exists():
         stop = pytest.fail if os.environ.get("CI") else pytest.skip
-        stop(f"packaging/build-release has not built version {release}")
-    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASES / release)
+        stop(f"packaging/build-release has not built version {RELEASE}")
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASES / RELEASE)
     with contextlib.ExitStack() as running:
         for node in NODES:
             cluster.start(node)
@@ -78,7 +75,7 @@ def old_cluster(tmp_path, port, release):
     cluster.check_logs()
 
 
-def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tmp_path):
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
     cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
     old, new = cluster.earlier_program, cluster.program
     cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
@@ -95,10 +92,10 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, release, tm
             for node in first:
                 restart(cluster, node, new)
             purge_and_read(cluster, cold, 0)
-            assert cluster.neap("upgrade")["format"] == OLD_FORMATS[release]
+            assert cluster.neap("upgrade")["format"] == OLD_FORMAT
             waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
             assert waiting == {*HOSTS[3:], WORKERS[1]}
-            with pytest.raises(CommandFailed, match=f"host-3 runs {release}.0"):
+            with pytest.raises(CommandFailed, match=f"host-3 runs {RELEASE}.0"):
                 cluster.neap("upgrade", "--finish")
 
             for node in first:
@@ -198,6 +195,72 @@ def test_after_the_upgrade_an_earlier_release_does_not_start_even_on_an_empty_fo
     settle(cluster)
     with cold_client(cluster) as client:
         assert client.hget("hash", "field") == b"value"
+
+
+def new_requests(old, new):
+    """One for each command that the release lacks, and for each new option of one that it has."""
+    def arities(client):
+        client.response_callbacks.clear()
+        return {name.decode(): arity for name, arity, *_ in client.execute_command("COMMAND")}
+
+    known = arities(old)
+    return [(name, *["1"] * (abs(arity) - 1))
+            for name, arity in arities(new).items() if name not in known] + [
+        ("SET", "text", "new", "IFEQ", "old"), ("HSCAN", "hash", 0, "NOVALUES"),
+        ("ZRANK", "ranks", "a", "WITHSCORE"), ("ZREVRANK", "ranks", "a", "WITHSCORE"),
+        ("MEMORY", "USAGE", "text"), ("CLIENT", "KILL", "ID", 1)]
+
+
+def test_until_the_finish_what_is_new_is_refused_clearly_and_spoils_nothing(old_cluster, tmp_path):
+    cluster = old_cluster
+    cluster.neap("db", "create", "cold", "--password", PASSWORD)
+    first, second, third = cluster.neap("db", "show", "cold")["replicas"]
+    restart(cluster, third, cluster.program)
+    with cold_client(cluster, HOSTS.index(second)) as old, \
+            cold_client(cluster, HOSTS.index(third)) as new:
+        old.set("text", "old")
+        old.hset("hash", "field", "value")
+        old.zadd("ranks", {"a": 1})
+        requests = new_requests(old, new)
+        assert {"hexpire", "pfadd", "geoadd", "dump", "spublish"} <= {name for name, *_ in requests}
+        for primary in (first, third):
+            cluster.neap("db", "move", "cold", "--to", primary)
+            wrong = {}
+            for request in requests:
+                pipeline = new.pipeline(transaction=False)
+                pipeline.set("count", 1).execute_command(*request).incr("count")
+                before, reply, after = pipeline.execute(raise_on_error=False)
+                refused = "until the cluster's upgrade is finished" in str(reply)
+                if (before, after) != (b"OK", 2) or refused == (request[0] in NEED_NO_PRIMARY):
+                    wrong[request] = before, reply, after
+            assert not wrong, primary
+
+        archive = ("--key-file", tmp_path / "key")
+        (tmp_path / "key").write_text("0" * 64)
+        for command in (("db", "create", "parted", "--partitions", 2),
+                        ("db", "set", "cold", "--partitions", 2, "--yes"),
+                        ("db", "set", "cold", "--no-archive", "--yes"),
+                        ("db", "backup", "cold", "--forget", tmp_path / "backup", "--yes"),
+                        ("db", "rewind", "cold", "--to", int(time.time()), "--yes"),
+                        ("db", "restore", "back", "--from-archive", "cold"),
+                        ("archive", "set", "--to", tmp_path / "archive", *archive),
+                        ("archive", "restore", "--all", "--from", tmp_path / "archive", *archive),
+                        ("top",), ("usage",)):
+            done = cluster.run(*command)
+            if done.returncode != 1 or "neap upgrade --finish" not in done.stderr:
+                wrong[command] = done.stderr
+        assert not wrong
+        # These two need nothing that the release lacks.
+        cluster.neap("db", "export", "cold", "--to", tmp_path / "cold.rdb")
+        cluster.neap("db", "import", "moved", "--from", tmp_path / "cold.rdb",
+                     "--password", PASSWORD)
+
+    restart(cluster, third, cluster.earlier_program)
+    for name in ("cold", "moved"):
+        with redis.Redis(*split_address(cluster.clients[0]), username=name, password=PASSWORD,
+                         socket_timeout=60) as client:
+            assert sorted(client.keys()) == [b"count", b"hash", b"ranks", b"text"]
+            assert client.get("text") == b"old"
 
 
 def test_a_new_cluster_has_nothing_to_upgrade(shared_cluster):

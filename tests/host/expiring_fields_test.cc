@@ -87,15 +87,24 @@ TEST_F(ExpiringFields, AreRefusedUntilTheUpgradeIsFinished) {
 TEST_F(ExpiringFields, NorDoesAnyOtherNewCommandReachAPrimaryOrSpoilItsNeighbours) {
   cluster_.machine(1).runtime().set_format(Format::kV5);
   Tenant client(cluster_, world_.AddMachine("laptop"), 1);
-  const std::vector<std::vector<std::string>> commands{{"GEOADD", "g", "0", "0", "m"},
-                                                       {"PFADD", "p", "m"},
-                                                       {"DUMP", "n"},
-                                                       {"RESTORE", "r", "0", "x"},
-                                                       {"HGETDEL", "h", "FIELDS", "1", "f"},
-                                                       {"DELIFEQ", "n", "1"},
-                                                       {"MEMORY", "USAGE", "n"},
-                                                       {"SPUBLISH", "c", "m"},
-                                                       {"CLIENT", "KILL", "TYPE", "normal"}};
+  const std::vector<std::vector<std::string>> commands{
+      {"GEOADD", "g", "0", "0", "m"},
+      {"PFADD", "p", "m"},
+      {"DUMP", "n"},
+      {"RESTORE", "r", "0", "x"},
+      {"HGETDEL", "h", "FIELDS", "1", "f"},
+      {"DELIFEQ", "n", "1"},
+      {"RESTORE-ASKING", "r", "0", "x"},
+      {"REPLCONF", "rdb-only", "1"},
+      {"PSYNC", "?", "-1"},
+      {"SYNC"},
+      {"ZRANK", "z", "m", "WITHSCORE"},
+      {"ZREVRANK", "z", "m", "WITHSCORE"},
+      {"SET", "n", "0", "GET", "IFEQ", "1"},
+      {"HSCAN", "h", "0", "COUNT", "1", "NOVALUES"},
+      {"MEMORY", "USAGE", "n"},
+      {"SPUBLISH", "c", "m"},
+      {"CLIENT", "KILL", "TYPE", "normal"}};
   int count = 0;
   for (const std::vector<std::string>& command : commands) {
     client.Send({"INCR", "n"});
@@ -105,6 +114,8 @@ TEST_F(ExpiringFields, NorDoesAnyOtherNewCommandReachAPrimaryOrSpoilItsNeighbour
     EXPECT_THAT(client.Receive(), ::testing::HasSubstr("upgrade is finished")) << command[0];
     EXPECT_EQ(client.Receive(), std::to_string(++count));
   }
+  EXPECT_EQ(client.Do({"SET", "ifeq", "ifeq", "GET"}), "(nil)");
+  EXPECT_EQ(client.Do({"HSCAN", "h", "0", "MATCH", "novalues"}), "[0 []]");
 }
 
 TEST_F(ExpiringFields, AreCountedExactlyWhileTheyExpireAndOthersWrite) {

@@ -129,10 +129,14 @@ TEST_F(NarrowForwarding, ALongRoundTripAloneDoesNotNarrowALink) {
   }
   Tenant client(cluster_, laptop_, 1);
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", value}), "OK");
-  const Instant began = world_.WallTime();
-  EXPECT_TRUE(client.Do({"GET", "k"}) == value);
+  const auto time_get = [&](const std::string& key, const std::string& expected) {
+    const Instant began = world_.WallTime();
+    EXPECT_TRUE(client.Do({"GET", key}) == expected);
+    return world_.WallTime() - began;
+  };
+  const Duration in_one_piece = time_get("absent", "(nil)");
   // The window must double six times.
-  EXPECT_LT(world_.WallTime() - began, kInOnePiece + (7 * 80ms));
+  EXPECT_LT(time_get("k", value), in_one_piece + (7 * 80ms));
 }
 
 }  // namespace

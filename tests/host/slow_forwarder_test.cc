@@ -94,7 +94,8 @@ TEST_P(RationedForwards, AreAnsweredBeforeTheirPrimaryExits) {
   for (Tenant& client : clients) EXPECT_EQ(client.Receive(), "OK");
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, RationedForwards, testing::Values(kOldestLiveFormat, kNewestFormat));
+INSTANTIATE_TEST_SUITE_P(Formats, RationedForwards,
+                         testing::Values(kOldestLiveFormat, kNewestFormat));
 
 }  // namespace
 }  // namespace neap::host

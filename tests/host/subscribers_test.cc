@@ -133,7 +133,8 @@ class NewSubscribers : public Subscribers, public ::testing::WithParamInterface<
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Formats, NewSubscribers, ::testing::Values(kOldestLiveFormat, kNewestFormat));
+INSTANTIATE_TEST_SUITE_P(Formats, NewSubscribers,
+                         ::testing::Values(kOldestLiveFormat, kNewestFormat));
 
 TEST_P(NewSubscribers, OneIsClosedIfItsHostsClocksStoodStillForAMessagesLife) {
   Tenant& subscriber = BeginToSubscribe();

@@ -27,8 +27,7 @@ Task<Result<>> AddClientsOf(replication::Context& context, const NodeName& host,
 }  // namespace
 
 Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, ListClients request) {
-  if (!context.directory.ready())
-    co_return std::string(redis::kIncompleteListLine);
+  if (!context.directory.ready()) co_return std::string(redis::kIncompleteListLine);
   std::string lines;
   bool incomplete = false;
   std::vector<NodeName> hosts;

@@ -361,7 +361,7 @@ class Trial:
     def finish_the_upgrade(self) -> None:
         """At some moment of the storm when every node can be heard."""
         time.sleep(self.chance_for("upgrade").uniform(0, self.options.storm / 2))
-        # It asks if the catalog has been rebuilt. Version 0.3 marks each expiry of a family's.
+        # It asks if the catalog has been rebuilt. The release marks each expiry of a family's.
         finish = ("upgrade", "--finish", "--old-expiries", "tenant")
         done = until(lambda: self.fleet.ask(*finish, limit=20), 180, 0.5)
         self.pen.probe("W25", done, f"`upgrade --finish` says {done}")

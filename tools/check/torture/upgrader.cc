@@ -14,16 +14,14 @@ std::uint64_t CountLaterFields() { return rare_count<"codec: a field of format 6
 
 }  // namespace
 
-Upgrader::Upgrader(Cluster& cluster)
-    : cluster_(cluster), later_fields_(CountLaterFields()) {
+Upgrader::Upgrader(Cluster& cluster) : cluster_(cluster), later_fields_(CountLaterFields()) {
   if (const std::optional<Duration> delay = cluster.setup().upgrade_after) {
     scope_.Spawn(FinishAfter(*delay));
   }
 }
 
 Result<> Upgrader::Check() const {
-  if (cluster_.format == kNewestFormat || CountLaterFields() == later_fields_)
-    return {};
+  if (cluster_.format == kNewestFormat || CountLaterFields() == later_fields_) return {};
   return Fail(ErrorKind::kInvalid, "a field that format {} lacks was written before the upgrade",
               NumberOf(cluster_.format));
 }
