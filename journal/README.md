@@ -94,6 +94,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Rotation](rotation.md) | Try the next credentials on every node before handing them out | A new authority with no outage |
 | [Formats](formats.md) | One number for the cluster's formats, raised by the operator | Nodes upgrade one at a time, and can go back until then |
 | [Old formats](old-formats.md) | Run only beside the last release, and read the data of every one | Ten known issues went, with the code that had them |
+| [Formats 3 and 4](formats-3-and-4.md) | They open through the migration, which now does what `--finish` did for them | Only 0.5 runs beside this version |
 | [Offline migration](offline-migration.md) | A command raises the stopped cluster's catalog, and each host its own folders | It takes no longer for more data, and a late disk needs nothing special |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |

@@ -130,8 +130,6 @@ Its page of known issues went into the README's. Its changelog for 0.4 lost to t
 - Whether a restore or a clone keeps a database's own number of replicas has not been looked at. A rewind and a site's restore do.
 - The growth work cures 14.4 and 13.7, but `tests/known_issues/test_slowness.py` and the README still have them as open. Run those two tests, and then make them ordinary.
 - A blocked try's time is left out of the latency figures and the slow log, since it may stay at its primary.
-- **Format 6 has no stored samples,** and `test_upgrade.py` has yet to run with this merge.
-- **Formats 3 and 4 are still live.** The plan is to keep only 5 and 6, and to open the rest by `upgrade --offline`.
 - **Nothing has been timed since the merge.** The manual's figures are of the growth work, with rounds. `mixed`, `wide` and `cold` should be within a tenth of 15675624, or this journal should name the fix that costs more.
 - **3,000 fresh seeds, and a full audit,** with a tenant that splits and the archive on.
 - The archive's replay joins a transaction's parts in one go on the loop, since 0.5's `Joiner` does not rest.

@@ -84,7 +84,8 @@ def check_kinds(client, age):
 def write_growth(client, age):
     """From format 6, the database "parts" has two partitions, and these at both ages. Each small
     change to a value that is still in memory is logged as a patch."""
-    client.mset({f"{age}-{i}": i for i in range(40)})
+    for i in range(40):
+        client.set(f"{age}-{i}", i)
     client.set(f"{age}-text", b"".join(MEMBERS))
     client.append(f"{age}-text", "!")
     client.hset(f"{age}-fields", mapping={member: member for member in MEMBERS[:20]})
@@ -196,7 +197,8 @@ def make(sample):
             shutil.copytree(cluster.dir / name, sample / copy,
                             ignore=shutil.ignore_patterns("ballast*"))
         shutil.copyfile(cluster.dir / "credentials" / "secret", sample / "secret")
-        catalog = {base64.b64decode(item["key"]).decode(): base64.b64decode(item["value"]).hex()
+        catalog = {base64.b64decode(item["key"]).decode():
+                   base64.b64decode(item.get("value", "")).hex()
                    for item in etcd(cluster, "range", key=b"neap/", range_end=b"neap0")["kvs"]}
         (sample / "catalog.json").write_text(json.dumps(catalog, indent=2) + "\n")
 
