@@ -22,7 +22,8 @@ RELEASE, OLD_FORMAT = "0.5", 5
 NEW_FORMAT = 6
 BUILD = Path(NEAP).parent
 # New commands that a host answers by itself, whatever the format.
-NEED_NO_PRIMARY = ("asking", "cluster", "latency", "readonly", "readwrite", "slowlog", "waitaof")
+NEED_NO_PRIMARY = ("asking", "cluster", "latency", "readonly", "readwrite", "slowlog",
+                   "sunsubscribe", "waitaof")
 TENANTS = ("acme", "bolt", "cork")
 COLD = {f"cold-{i:05}".encode(): os.urandom(60) * 2 for i in range(20_000)}
 
@@ -247,7 +248,9 @@ def test_until_the_finish_what_is_new_is_refused_clearly_and_spoils_nothing(old_
                         ("archive", "restore", "--all", "--from", tmp_path / "archive", *archive),
                         ("top",), ("usage",)):
             done = cluster.run(*command)
-            if done.returncode != 1 or "neap upgrade --finish" not in done.stderr:
+            needs_archive = "rewind" in command or "--from-archive" in command
+            advice = "neap archive set" if needs_archive else "neap upgrade --finish"
+            if done.returncode != 1 or advice not in done.stderr:
                 wrong[command] = done.stderr
         assert not wrong
         # These two need nothing that the release lacks.
