@@ -10,15 +10,16 @@ Each would have had to be carried into the work on shards. [The rule](old-format
 | with only `kOldestLiveFormat` changed | now |
 | --- | --- |
 | The migration wrote `neap/upgraded`, which means "had data before format 3". Every purge of a database from 0.3 or 0.4 would have said for good that its backups may be unknown, and restores would have asked about old expiries | It is written only from format 1 or 2, or for a catalog that may be partial |
-| Old folders were let in by that mark, a rebuild's, or a database's name. So without the mark, a cluster whose databases had all been dropped could not start | Any record will do, dropped or not |
 | `--finish` refuses a layout with all hosts on one machine and etcd or a worker on another, since format 6 could tell no time there. The migration went to 6 regardless, from formats 1 and 2 too. It can't refuse: a stopped cluster can't be given a host | It stops at format 5, and says what to add |
 | With a lost catalog it stopped at format 3, and `--finish` refused while hosts had databases that the catalog lacked, but only below format 4 | It stops at 5, and `--finish` always checks |
 | The refusal named only the way with an outage | From format 3 or 4 it also names the way through 0.5 |
 
+A wrong guess was that, without the mark, a cluster whose databases had all been dropped could not start. A name outlives its database, and lets old folders in.
+
 A cluster that runs 0.5 at format 3 or 4 needs no outage: 0.5's own `--finish` takes it to 5.
 
 **What it costs.** After a migration with a lost catalog, the questions about [old expiries](bugs/2.4-family-ttl-from-the-last-write.md) come at format 5. There `family` must name each family, as for those that 0.4 passed over.
-A backup that is made between that migration and `--finish` is asked about only in its own cluster.
+A backup that is made between that migration and `--finish` is asked about only in its own cluster: [27.21](bugs/27.21-a-backup-from-before-the-answer.md).
 
 ## What went, and what stayed
 
@@ -44,7 +45,7 @@ A backup that is made between that migration and `--finish` is asked about only 
 | `test_upgrade.py` with 0.3 and 0.4 | Only 0.5 | `test_migration.py` runs the real 0.3 and 0.4: refused with no byte changed, migrated whole, paused hosts, late disks and backups, a lost catalog, and the way through 0.5. Two tests that don't depend on the version leave out 0.3 |
 | `test_finishing_asks_too_if_version_03_made_the_last_upgrade`, and the samples of formats 3 and 4 | They use `--offline` | |
 | `test_the_last_release_refuses_a_folder_whose_log_is_set_aside` | Dropped | The label keeps 0.3 out: `test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out` |
-| `OldExpiries.*` | The cluster runs at format 5, and poses as 3 or 4 for the migration. The four about races with `--finish` go from 5, and name the family | |
+| `OldExpiries.*` | The cluster runs at format 5, and poses as 3 or 4 for the migration. The four about races with `--finish` go from 5, and name the family. `ABackupThatSpansTheUpgrade...` restores in its own cluster | Another cluster is 27.21, an expected failure |
 | `TheOnlyClockAtFormat3.*` (2) | Dropped: no time waits for over 10 s | `clocks_test.cc` has the refusal of a short life while a time is held |
 | `OneWrongClock.ThatWasSetBackDuringARestartAtFormat3...` | Dropped | `OneClock.NorOfTimesFromFormat3WhichNotedNoClock` |
 | `UnreadTest.ARecordOfFormatThreeOr...` | It no longer creates a record at format 3 | Its neighbours make such a record by hand |
@@ -55,7 +56,14 @@ A backup that is made between that migration and `--finish` is asked about only 
 | `RationedForwards`, `NewSubscribers`, `Codec.CountsEachField...` | Formats 5 and 6, for 3, 4 and 5 | |
 | The simulation | Two trials in five begin at format 5. None begins at 3 or 4 | |
 
-The audit's W31 and U1 name 0.3. They are now checked with 0.5.
+The audit's W31 and U1 named 0.3, and are now checked with 0.5. These cases of fixed bugs ran this program at format 3, which is refused:
+
+| bug | case | what replaces it |
+| --- | --- | --- |
+| 12.62 | `any_subscriber_misses_such_a_message_until_an_upgrade_is_finished` | `NewSubscribers.*`, at formats 5 and 6 |
+| 20.11 | `upgrade_says_that_nodes_can_go_back_after_a_finish_that_failed` | `OldExpiries.AnUpgradeThatFailsPartWayIsKnownToHaveNoWayBack` |
+| 20.14 | `a_backup_that_spans_upgrade_finish_is_never_asked_about_old_expiries` | `OldExpiries.ABackupThatSpansTheUpgradeIsAskedAbout`, which also restores in its own cluster |
+| 20.41 | `a_worker_of_03_makes_a_lost_catalog_look_unmigrated` | `CatalogLossTest.AWorkerDoesNotMakeItLookUnmigrated` |
 
 **Every old release must still be built for CI.** Each of 0.1 to 0.4 is the only source of some check: that its program stays out afterwards, that its paused hosts exit, or that what it stored with three hosts opens.
 

@@ -114,8 +114,8 @@ Task<Result<std::optional<Format>>> ReadMigratedFormat(io::Consensus& consensus)
     NEAP_CO_LET(const auto value, co_await consensus.Get(mark));
     if (value) co_return format;
   }
-  NEAP_CO_LET(const std::string record, co_await consensus.FirstKey(layout::kDatabases));
-  co_return record.empty() ? std::nullopt : format;
+  NEAP_CO_LET(const auto names, co_await consensus.List(layout::kNames));
+  co_return names.items.empty() ? std::nullopt : format;
 }
 
 Task<Result<>> BarVersion01(io::Runtime& runtime, io::Consensus& consensus) {

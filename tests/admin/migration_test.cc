@@ -252,7 +252,6 @@ TEST_P(MigrationFrom, ItAsksNothingAndLeavesPurgesNoDoubt) {
 
 TEST_P(MigrationFrom, ItLetsTheHostsInThoughEveryDatabaseWasDropped) {
   rig.Change([](catalog::Database& record) { record.dropped = true; });
-  ASSERT_THAT(store.List(layout::kNames).items, IsEmpty());
   rig.Must(Migrate(Operator(), Vouch, CheckAnswered));
   StartAll();
   EXPECT_THAT(rig.exit(0), IsEmpty());

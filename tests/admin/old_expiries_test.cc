@@ -2,6 +2,7 @@
 #include "admin/old_expiries.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/backup_folder.h"
 #include "admin/migration.h"
@@ -258,11 +259,20 @@ TEST_F(OldExpiries, ABackupThatSpansTheUpgradeIsAskedAbout) {
   BackUpUntilItHasAFile();
   Finish(Name(ExpiryOwner::kFamily));
   ASSERT_EQ(GoOn(), "");
-  BackupFolder folder(laptop.disk());
-  rig.Must(folder.SetOwner(DbId{7}));  // As in another cluster.
   ASSERT_EQ(RestoreWith(ExpiryOwner::kFamily), "");
   rig.Use("back");
   EXPECT_TRUE(APushRenews("jobs"));
+}
+
+TEST_F(OldExpiries, OneFromBeforeTheAnswerShouldBeAskedAboutInAnotherClusterToo) {
+  MarkUpgraded();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackupFolder folder(rig.desk().disk());
+  rig.Must(folder.SetOwner(DbId{7}));
+  const std::string refusal = world.Run(RestoreAsBack()) ? "" : "refused";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, "") << "bug 27.21", "bug 27.21");
+  MakeOld(rig.desk().disk());
+  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
 }
 
 TEST_F(OldExpiries, SoIsOneThatVersion04TookForItsOwnFormat) {
