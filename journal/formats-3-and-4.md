@@ -51,7 +51,7 @@ A backup that is made between that migration and `--finish` is asked about only 
 | `UnreadTest.ARecordOfFormatThreeOr...` | It no longer creates a record at format 3 | Its neighbours make such a record by hand |
 | `CrossingTest`, bugs 21.53 and 21.92 | `MatchSource` takes no format | |
 | `Connections.AreSaidToBeIncompleteUntil...`, `CountingFamilies.UntilAnUpgradeIsFinished...`, `DepartedClients.NorDoesOneThatIsForwardedBeforeFormat5` | Dropped with their code | |
-| `NarrowForwarding.ALongRoundTripAlone...` | It compares with a small reply, not with a large one in one frame | |
+| `NarrowForwarding.ALongRoundTripAlone...` | It works out the time in one frame from a direct `GET`. That gives 714 ms, as was measured | |
 | `ReturningWaiters.*` | A primary that was not told of waiters is one that restarted, not one at format 4. `AMoveIsBrief` now has an heir that was told | Nothing covers the 0.15 s after a handover to an heir that was not |
 | `RationedForwards`, `NewSubscribers`, `Codec.CountsEachField...` | Formats 5 and 6, for 3, 4 and 5 | |
 | The simulation | Two trials in five begin at format 5. None begins at 3 or 4 | |

@@ -129,14 +129,16 @@ TEST_F(NarrowForwarding, ALongRoundTripAloneDoesNotNarrowALink) {
   }
   Tenant client(cluster_, laptop_, 1);
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", value}), "OK");
-  const auto time_get = [&](const std::string& key, const std::string& expected) {
+  const auto cost_of_its_size = [&](Tenant& through) {
     const Instant began = world_.WallTime();
-    EXPECT_TRUE(client.Do({"GET", key}) == expected);
-    return world_.WallTime() - began;
+    EXPECT_EQ(through.Do({"GET", "absent"}), "(nil)");
+    const Instant between = world_.WallTime();
+    EXPECT_TRUE(through.Do({"GET", "k"}) == value);
+    return (world_.WallTime() - between) - (between - began);
   };
-  const Duration in_one_piece = time_get("absent", "(nil)");
-  // The window must double six times.
-  EXPECT_LT(time_get("k", value), in_one_piece + (7 * 80ms));
+  Tenant direct(cluster_, laptop_, 0);
+  // It crosses two links, and the window must double six times.
+  EXPECT_LT(cost_of_its_size(client), (2 * cost_of_its_size(direct)) + (7 * 80ms));
 }
 
 }  // namespace
