@@ -105,12 +105,18 @@ class Lines {
   // Whether some client waits for the key, or would move an element there.
   [[nodiscard]] bool Awaited(KeyHash key) const;
   [[nodiscard]] bool IsReady(KeyHash key) const { return ready_.contains(key); }
+  // The least time, if it is not ready or was so at the last primary.
+  [[nodiscard]] Uptime ReadySince(KeyHash key) const {
+    return IsReady(key) ? ready_.at(key).turn.logged : Uptime::min();
+  }
   // The streams with consumers that a range delete may remove.
   [[nodiscard]] std::vector<KeyHash> StreamsIn(const Write& range) const;
   // The longest waiting first.
   [[nodiscard]] std::vector<Instant> FirstInLine(KeyHash key, Role role, std::size_t most) const;
   // Those of a role that have yet to look at the key, the longest waiting first.
   [[nodiscard]] std::vector<Instant> YetToLook(KeyHash key, Role role, std::size_t most) const;
+  // The same for the first so many consumers of each group, and all whose group is unknown.
+  [[nodiscard]] std::vector<Instant> FirstOfEachGroup(KeyHash key, std::size_t most) const;
   // The indexes of the keys that a client has yet to look at, in the order that they are served.
   [[nodiscard]] std::vector<std::size_t> ReadyFor(Instant since,
                                                   std::span<const KeyHash> keys) const;
