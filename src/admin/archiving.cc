@@ -60,10 +60,10 @@ Task<Result<>> TryStore(Cluster& cluster, const Archive& archive, bool put_label
   co_return {};
 }
 
-// Whether the archive has objects of a database that the catalog lacks, as only a rebuilt one can.
-Task<Result<bool>> HasStrays(Cluster& cluster, Archive archive) {
+// The databases that have objects there, and that the catalog lacks, as only a rebuilt one can.
+Task<Result<std::vector<DbId>>> ListStrays(Cluster& cluster, Archive archive) {
   NEAP_CO_LET(const bool rebuilt, co_await cluster.catalog().WasRebuilt());
-  if (!rebuilt) co_return false;
+  if (!rebuilt) co_return std::vector<DbId>();
   Holdings unused;
   const std::vector<NodeName> hosts = co_await AskPrimaries(cluster, unused);
   if (hosts.empty()) co_return NotYet("no host answers");
@@ -71,14 +71,27 @@ Task<Result<bool>> HasStrays(Cluster& cluster, Archive archive) {
   archive::FindStrays request{std::move(archive)};
   NEAP_CO_LET(const std::vector<Database> records, co_await cluster.catalog().List());
   std::ranges::transform(records, std::back_inserter(request.known), &Database::id);
-  NEAP_CO_LET(const auto strays, co_await cluster.Call(host, request, kStoreCall));
-  co_return !strays.empty();
+  co_return co_await cluster.Call(host, request, kStoreCall);
+}
+
+// Empty if there is surely none.
+Task<std::string> DescribeStrays(Cluster& cluster, const Archive& archive) {
+  constexpr std::size_t kMostNamed = 8;
+  const Result<std::vector<DbId>> strays = co_await ListStrays(cluster, archive);
+  if (strays && strays->empty()) co_return "";
+  std::string clause = fmt::format("the archive at {} may have a database that the catalog lacks",
+                                   archive.store.url);
+  for (std::size_t i = 0; strays && i < std::min(strays->size(), kMostNamed); ++i) {
+    clause += fmt::format("{} {:016x}/{:016x}", i == 0 ? ", in" : ",", archive.id,
+                          static_cast<std::uint64_t>((*strays)[i]));
+  }
+  co_return clause;
 }
 
 Task<bool> HasEnded(Cluster& cluster, const Archive& archive) {
   if (!archive.state.off_since) co_return false;
   auto records = co_await cluster.catalog().List();
-  if (!records || (co_await HasStrays(cluster, archive)).value_or(true)) co_return false;
+  if (!records || !(co_await DescribeStrays(cluster, archive)).empty()) co_return false;
   const Holdings holdings =
       co_await AskArchive(cluster, archive, *std::move(records), Evidence::kListing);
   co_return std::ranges::all_of(holdings, [](const auto& entry) { return entry.second.empty(); });
@@ -268,9 +281,9 @@ Task<> AddArchived(Cluster& cluster, const Survey& survey, purge::Kinship& kinsh
   }
   if (!settings.archive) co_return;
   const Archive& archive = *settings.archive;
-  if (survey.marks.rebuilt && (co_await HasStrays(cluster, archive)).value_or(true)) {
-    kinship.AddUnknownOfAll(fmt::format(
-        "the archive at {} may have a database that the catalog lacks", archive.store.url));
+  if (survey.marks.rebuilt) {
+    if (std::string strays = co_await DescribeStrays(cluster, archive); !strays.empty())
+      kinship.AddUnknownOfAll(std::move(strays));
   }
   std::vector<Database> records = AllRecords(survey);
   // Kin that live are named anyway.

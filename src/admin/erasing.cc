@@ -351,6 +351,9 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
     NEAP_CO_TRY(co_await AwaitNamesakes(cluster, name));
     NEAP_CO_TRY(co_await FillElsewhere(cluster, purge));
   }
+  // What a rewind had replaced may have kept it from being proved.
+  if (wait && purge.view.proved == purge::kUnknown && !purge.view.record.predecessors.empty())
+    purge.view = co_await Prove(cluster, co_await View(cluster, purge.view.record));
   co_return purge;
 }
 

@@ -7,6 +7,7 @@
 
 #include "admin/partitions.h"
 #include "admin/unread.h"
+#include "catalog/replacing.h"
 #include "purge/holders.h"
 
 namespace neap::admin {
@@ -20,26 +21,50 @@ bool MayHaveFormerHolders(const Database& record) {
   return !record.former_holders || !record.former_holders->empty();
 }
 
+// What rewinds have replaced had the same tenant's data, under other ids. Absent if the catalog
+// can't tell.
+using Replaced = std::optional<std::vector<Database>>;
+
+Task<Replaced> FindReplaced(Cluster& cluster, const DatabaseView& view) {
+  if (view.record.predecessors.empty()) co_return std::vector<Database>();
+  if (!view.in_catalog) co_return std::nullopt;
+  auto found = co_await io::WithTimeout(cluster.runtime(), kQuickCall,
+                                        catalog::ReadReplaced(cluster.catalog(), view.record));
+  co_return found ? Replaced(*std::move(found)) : std::nullopt;
+}
+
 // `folders` has those that are unread. It lacks the ones that the catalog shows, unless `listed`.
-std::string WhyUnknown(const DatabaseView& view, const purge::Kinship& folders, bool listed) {
-  std::vector<std::string> reasons = folders.UnreadOf(view.record).Clauses();
+std::string WhyUnknown(const DatabaseView& view, const Replaced& replaced,
+                       const purge::Kinship& folders, bool listed) {
+  purge::Elsewhere unread = folders.UnreadOf(view.record);
+  for (const Database& earlier : replaced.value_or(std::vector<Database>())) {
+    unread.Add(folders.UnreadOf(earlier));
+    for (const catalog::Holder& holder : earlier.holders)
+      unread.Add({.namesake_hosts = {holder.host}});
+  }
+  std::vector<std::string> reasons = unread.Clauses();
   if (std::string why = view.WhyUnmeasured(); !why.empty())
     reasons.insert(reasons.begin(), std::move(why));
   for (const auto& [host, replica] : view.replicas) {
     if (replica.folders_untold)
       reasons.push_back(host + " has yet to tell the catalog which folders it has started on");
   }
-  if (!listed && MayHaveFormerHolders(view.record))
+  if (!replaced || (!listed && (MayHaveFormerHolders(view.record) || !replaced->empty())))
     reasons.emplace_back("only the catalog can tell of the folders that once held it");
   if (reasons.empty() && view.Account().Through() <= purge::kUnknown)
     reasons.emplace_back("its times go by a clock that was wrong, or that can't be checked");
   return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
-void Conclude(const DatabaseView& first, DatabaseView& second, const purge::Kinship& folders,
-              bool listed) {
-  second.why_unknown = WhyUnknown(second, folders, listed);
-  if (second.why_unknown.empty()) second.why_unknown = WhyUnknown(first, purge::Kinship(), true);
+// For a first round, which asks only the holders.
+std::string WhyUnknown(const DatabaseView& view) {
+  return WhyUnknown(view, std::vector<Database>(), purge::Kinship(), true);
+}
+
+void Conclude(const DatabaseView& first, DatabaseView& second, const Replaced& replaced,
+              const purge::Kinship& folders, bool listed) {
+  second.why_unknown = WhyUnknown(second, replaced, folders, listed);
+  if (second.why_unknown.empty()) second.why_unknown = WhyUnknown(first);
   second.proved = second.why_unknown.empty()
                       ? std::min(first.Account().Through(), second.Account().Through())
                       : purge::kUnknown;
@@ -86,22 +111,25 @@ Task<Result<>> ListUnread(Cluster& cluster, purge::Kinship& folders) {
 }  // namespace
 
 Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
-  purge::Kinship folders;
   // No second round could prove it, and it would wait for those hosts again.
   if (!first.away.empty()) {
     first.proved = purge::kUnknown;
-    first.why_unknown = WhyUnknown(first, folders, true);
+    first.why_unknown = WhyUnknown(first);
     co_return first;
   }
   DatabaseView second = co_await View(cluster, first.record);
   second.in_catalog = first.in_catalog;
+  const Replaced replaced = co_await FindReplaced(cluster, second);
+  std::vector<Database> records = replaced.value_or(std::vector<Database>());
+  records.push_back(second.record);
+  purge::Kinship folders;
   bool listed = false;
-  if (second.away.empty()) co_await AskFormerHolders(cluster, {&second.record, 1}, folders);
-  if (second.in_catalog && MayHaveFormerHolders(second.record)) {
+  if (second.away.empty()) co_await AskFormerHolders(cluster, records, folders);
+  if (second.in_catalog && (records.size() > 1 || MayHaveFormerHolders(second.record))) {
     listed = (co_await io::WithTimeout(cluster.runtime(), kQuickCall, ListUnread(cluster, folders)))
                  .has_value();
   }
-  Conclude(first, second, folders, listed);
+  Conclude(first, second, replaced, folders, listed);
   (void)co_await Note(cluster, second);
   co_return second;
 }
@@ -120,13 +148,17 @@ Task<Survey> Prove(Cluster& cluster, Survey first) {
   AddUnread(cluster, second, folders);
   std::map<DbId, const DatabaseView*> earlier;
   for (const DatabaseView& view : first.databases) earlier[view.record.id] = &view;
-  for (DatabaseView& view : second.databases) {
-    if (const auto found = earlier.find(view.record.id); found != earlier.end()) {
-      Conclude(*found->second, view, folders, view.in_catalog);
-    } else {
-      view.why_unknown = "it appeared while the hosts were being asked";
-    }
-  }
+  (void)co_await ForEach(
+      second.databases.size(), kNotesAtOnce, [&](std::size_t i) -> Task<Result<>> {
+        DatabaseView& view = second.databases[i];
+        if (const auto found = earlier.find(view.record.id); found != earlier.end()) {
+          const Replaced replaced = co_await FindReplaced(cluster, view);
+          Conclude(*found->second, view, replaced, folders, view.in_catalog);
+        } else {
+          view.why_unknown = "it appeared while the hosts were being asked";
+        }
+        co_return {};
+      });
   (void)co_await ForEach(second.databases.size(), kNotesAtOnce,
                          [&](std::size_t i) { return Note(cluster, second.databases[i]); });
   co_return second;

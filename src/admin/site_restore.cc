@@ -55,7 +55,9 @@ Task<Result<Vault>> FindArchive(Cluster& cluster, std::shared_ptr<io::ObjectStor
     return vault;
   };
   NEAP_CO_LET(std::set<std::uint64_t> ids, co_await open(0).ListArchives());
-  if (const auto& own = cluster.directory().settings().archive) ids.erase(own->id);
+  // Its own is of use only for a database that a rebuilt catalog lacks.
+  const auto& own = cluster.directory().settings().archive;
+  if (own && (request.id != own->id || request.names.empty())) ids.erase(own->id);
   if (request.id) std::erase_if(ids, [&](std::uint64_t id) { return id != request.id; });
   std::vector<Vault> opened;
   Result<> refused = Fail(ErrorKind::kNotFound, "{} has no {}archive of another cluster", url,

@@ -40,12 +40,8 @@ Task<Result<>> Read(const Vault& vault, DbId id, Folder& folder) {
     read = Fail(ErrorKind::kNotFound, "its first snapshot is missing, or was never finished");
   } else {
     folder.newest = NewestMoment(contents);
-    const auto ended = [&](bool excluded) {
-      const std::string note = EndNoteName(contents.snapshots.back().stamp.series, excluded);
-      return std::ranges::count(contents.drop_notes, note) > 0;
-    };
-    folder.excluded = ended(true);
-    folder.left = folder.excluded || ended(false);
+    folder.excluded = HasLeft(contents, /*excluded=*/true);
+    folder.left = HasLeft(contents);
   }
   const auto take = [&](auto object) {
     if (object) folder.record = std::move(object->record);

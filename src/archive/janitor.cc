@@ -14,6 +14,19 @@ constexpr Duration kLongestRest = 1h;
 constexpr Duration kCallLimit = 2s;
 constexpr std::size_t kAtOnce = 16;
 
+// That the catalog lacks a database does not show that it was dropped. Its hosts may have been
+// lost, and this be its only copy. So unless the store has a note of its end, it counts as down.
+Task<Result<>> SweepStray(const Vault& vault, DbId id, Instant now) {
+  NEAP_CO_LET(const Contents contents, co_await vault.List(id));
+  Terms terms{.series = UINT64_MAX, .erase_before = Instant::max(), .first_partition = id};
+  if (!contents.snapshots.empty() && !contents.dropped() && !HasLeft(contents)) {
+    NEAP_CO_LET(const Snapshot newest, co_await vault.GetSnapshot(id, contents.snapshots.back()));
+    terms = TermsOf(vault.settings(), newest.record);
+  }
+  NEAP_CO_TRY(co_await Sweep(vault, id, terms, now));
+  co_return {};
+}
+
 }  // namespace
 
 void Janitor::Review(const Vault& vault) {
@@ -57,15 +70,14 @@ Task<Result<>> Janitor::SweepUntended(const Vault& vault) {
 
 // Each gets a whole window, in which a host may come back with its record.
 Task<Result<>> Janitor::SweepStrays(const Vault& vault, std::set<DbId> strays) {
+  Result<> swept;
   for (const DbId id : strays) {
     const Uptime since = strays_.try_emplace(id, context_.runtime.Now()).first->second;
     if (context_.runtime.Now() - since < vault.settings().keep) continue;
-    const Instant now = co_await tell_time_();
-    const Terms everything{
-        .series = UINT64_MAX, .erase_before = Instant::max(), .first_partition = id};
-    NEAP_CO_TRY(co_await Sweep(vault, id, everything, now));
+    Result<> one = co_await SweepStray(vault, id, co_await tell_time_());
+    if (swept) swept = std::move(one);
   }
-  co_return {};
+  co_return swept;
 }
 
 Task<std::set<DbId>> Janitor::FindTended() {

@@ -64,6 +64,13 @@ std::string EndNoteName(std::uint64_t series, bool excluded) {
   return fmt::format("ended-{:x}-{:d}", series, excluded);
 }
 
+bool HasLeft(const Contents& contents, std::optional<bool> excluded) {
+  if (!excluded) return HasLeft(contents, true) || HasLeft(contents, false);
+  return !contents.snapshots.empty() &&
+         std::ranges::count(contents.drop_notes,
+                            EndNoteName(contents.snapshots.back().stamp.series, *excluded)) > 0;
+}
+
 std::size_t CountDue(const Contents& contents, const Terms& terms, Instant now) {
   const std::optional<replication::Position> unclean = LastUnclean(contents, terms);
   // A snapshot stands for every moment up to the next one's.

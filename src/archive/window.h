@@ -39,6 +39,8 @@ struct Terms {
 
 // Of the note that a series has ended while its database lived on.
 [[nodiscard]] std::string EndNoteName(std::uint64_t series, bool excluded);
+// Whether the series of the newest snapshot has such a note: of either kind, or just of that one.
+[[nodiscard]] bool HasLeft(const Contents& contents, std::optional<bool> excluded = {});
 
 // How many snapshots are due at that time of day, from the oldest on.
 [[nodiscard]] std::size_t CountDue(const Contents& contents, const Terms& terms, Instant now);

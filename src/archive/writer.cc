@@ -33,6 +33,7 @@ Instant FloorOf(const engine::Manifest& manifest) {
 std::uint64_t Digest(const engine::Manifest& manifest, const catalog::Database& record) {
   return Checksum(Encode(engine::Files(manifest)) + Encode(FloorOf(manifest)) + record.name +
                   Encode(record.settings) + Encode(record.passwords) +
+                  Encode(record.wanted.size()) + Encode(record.live_import.has_value()) +
                   Encode(CountSlots(manifest, record)));
 }
 

@@ -43,6 +43,7 @@ Task<Result<Database>> Rename(Catalog& catalog, DbId id, std::size_t count, DbId
   next.created = original.record.archiving.state.off_since.value_or(next.created);
   next.archiving.replaces.reset();
   next.predecessors.clear();
+  next.last_proved.reset();  // It did not cover the original's folders.
   ++next.version;
   Item name{layout::NameKey(next.name), {}};
   NEAP_CO_LET(name.value, co_await catalog.consensus().Get(name.key));
@@ -95,6 +96,20 @@ Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId
               co_await catalog.Swap(std::move(current), std::move(next), std::move(conditions)));
   if (!swapped.applied) co_return Changed(swapped.record);
   co_return {};
+}
+
+Task<Result<std::vector<Database>>> ReadReplaced(Catalog& catalog, Database record) {
+  std::vector<Database> replaced;
+  while (PartitionNumber(record) == 0 && !record.predecessors.empty()) {
+    Result<Database> earlier = co_await catalog.Get(record.predecessors.front());
+    if (!earlier && earlier.error().kind == ErrorKind::kNotFound) break;
+    NEAP_CO_TRY(earlier);
+    if (earlier->archiving.replaced_by != record.id) break;
+    record = *std::move(earlier);
+    NEAP_CO_LET(const std::vector<Database> partitions, co_await ReadPartitions(catalog, record));
+    replaced.insert(replaced.end(), partitions.begin(), partitions.end());
+  }
+  co_return replaced;
 }
 
 // The first goes last, since a login finds the others through it.

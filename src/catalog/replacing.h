@@ -24,4 +24,8 @@ Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId
 // able to serve. Any number of callers may do this at once.
 Task<Result<Database>> PassNameOn(Catalog& catalog, DbId original);
 
+// Each partition of the databases that this one has replaced, directly or not. A rebuilt catalog
+// may have forgotten them.
+Task<Result<std::vector<Database>>> ReadReplaced(Catalog& catalog, Database record);
+
 }  // namespace neap::catalog

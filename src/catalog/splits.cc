@@ -53,6 +53,7 @@ Database DraftOfChild(Database first, const Database& parent, std::uint32_t numb
   child.wanted = parent.wanted;
   child.templates = parent.templates;
   child.undated_purges = parent.undated_purges;
+  child.last_proved = parent.last_proved;
   child.partition = parent.partition;
   child.partition->parent = std::exchange(child.partition->number, number);
   child.archiving.state = parent.archiving.state;

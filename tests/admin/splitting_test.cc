@@ -71,6 +71,15 @@ class SplittingTest : public LostCatalogTest {
   std::vector<DatabaseView> views_;
 };
 
+// Bug 27.123.
+TEST_F(SplittingTest, TheLastProofOutlastsASplitWhileAHostIsAway) {
+  const Instant proved = PurgeNow().view.PurgedThrough();
+  ASSERT_GT(proved, purge::kUnknown);
+  Kill({2});
+  Split(2);
+  EXPECT_EQ(Show().LastProved().value_or(catalog::PurgeProof{}).purged_through, proved);
+}
+
 TEST_F(SplittingTest, AnOrdinaryDatabaseBecomesEvenPartitions) {
   Set({.interval = 24h});
   PurgeNow();  // Each slice is then one run, which a count would take from its summary.

@@ -1,4 +1,5 @@
 #include "admin/recovery.h"
+#include "admin/site_restore.h"
 #include "admin/storing.h"
 #include "tests/archive/rig.h"
 
@@ -236,6 +237,47 @@ TEST_F(ArchivedSecret, OfADatabaseThatARebuiltCatalogLacksIsNamedAndErased) {
   EXPECT_FALSE(Archived("forgotten"));
   EXPECT_THAT(Unreached(), testing::Not(HasSubstr("the catalog lacks")));
   ExpectRestores(std::nullopt, "first");
+}
+
+struct ForgottenSecret : ArchivedSecret {
+  void LoseTheCatalog() {
+    world().consensus().Wipe();
+    world().RunFor(5s);
+    Reconnect();
+  }
+};
+
+// Bug 27.120.
+TEST_F(ForgottenSecret, OfADatabaseThatWasLostWithTheCatalogStaysAndCanBeRestored) {
+  const std::uint64_t archive = admin().directory().settings().archive.value().id;
+  const catalog::Database record = Must(admin::ChangeDatabase(admin(), "acme", {.replicas = 2}));
+  Do(0, {"SET", "overwritten", "an old moment"});
+  world().RunFor(2 * kEvery);
+  Do(0, {"SET", "overwritten", "the newest"});
+  Must(admin::PurgeDatabase(admin(), "acme", true));
+  world().RunFor(2 * kEvery);
+  for (const NodeName& host : record.wanted) machine(host.back() - '0').LosePower();
+  LoseTheCatalog();
+  Must(admin::RebuildCatalog(admin(), /*accept_loss=*/true));
+  world().RunFor(5 * kKeep);
+  EXPECT_FALSE(Archived("an old moment"));
+  ASSERT_TRUE(Archived(kSecret));
+
+  Reconnect();
+  Must(admin::RestoreSite(admin(), StoresOf(desk()), {{"s3://bucket"}, kKey, archive, {"acme"}}));
+  ExpectFilled(3, kKeys, "first");
+  const purge::Elsewhere elsewhere = Must(admin::LookElsewhere(admin(), Show("acme").record));
+  EXPECT_THAT(elsewhere.Clauses(), testing::Contains(HasSubstr("0000000000000001")));
+}
+
+TEST_F(ForgottenSecret, OfADatabaseThatWasDroppedIsErased) {
+  Must(admin::DropDatabase(admin(), kDb));
+  world().RunFor(5s);
+  LoseTheCatalog();
+  Must(admin::RebuildCatalog(admin(), false));
+  ASSERT_TRUE(Archived(kSecret));
+  world().RunFor(2 * kKeep);
+  EXPECT_FALSE(Archived(kSecret));
 }
 
 // Bug 16.52.

@@ -279,6 +279,38 @@ TEST_F(Rewind, KeepsTheTenantsIdAndItsRowOfUsage) {
 }
 
 // Bug 25.19.
+// Bug 27.121. The second rewind must not hide the first's original.
+TEST_F(Rewind, ProvesNoPurgeWhileAHostThatHadTheOriginalIsAway) {
+  Must(admin::ChangeDatabase(admin(), "acme", {{.compression = Compression::kNone}}));
+  ASSERT_EQ(Do(3, {"SET", "secret", "in the original"}), "OK");
+  const Instant moment = FillAndArchive("third");
+  machine(2).LosePower();
+  world().RunFor(5s);
+  Must(To(moment));
+  Must(To(moment));
+  ASSERT_EQ(Do(3, {"DEL", "secret"}), "1");
+  const Instant deleted = world().WallTime();
+  world().RunFor(2 * kPurgeBound);
+  ASSERT_FALSE(Holds(Show("acme").record, "host-2"));
+  const auto expect_unknown = [&] {
+    EXPECT_EQ(Show("acme").PurgedThrough(), purge::kUnknown);
+    EXPECT_THAT(Show("acme").why_unknown, HasSubstr("host-2"));
+    const admin::Survey fleet = world().Run(Prove(admin(), world().Run(SurveyFleet(admin()))));
+    for (const admin::DatabaseView& view : fleet.databases)
+      EXPECT_EQ(view.PurgedThrough(), purge::kUnknown);
+  };
+  ASSERT_THAT(Search("in the original"), testing::Not(IsEmpty()));
+  expect_unknown();
+  EXPECT_LT(LastProved("acme"), deleted);
+
+  Restart(2);
+  EXPECT_GT(Must(admin::PurgeDatabase(admin(), "acme", true)).view.PurgedThrough(), deleted);
+  EXPECT_THAT(Search("in the original"), IsEmpty());
+  // Its disk may have gone back.
+  machine(2).LosePower();
+  expect_unknown();
+}
+
 TEST_F(Rewind, KeepsItsReplicasWhateverTheClustersDefault) {
   Must(admin::ChangePartitions(admin(), "acme", {.count = 2}));
   const Instant split = FillAndArchive("third");
@@ -461,6 +493,18 @@ TEST_F(LostSite, KeepsEachDatabasesReplicas) {
 }
 
 // Bug 25.17.
+// Bug 27.122.
+TEST_F(LostSite, HasTheReplicasThatADatabaseGotWhileIdle) {
+  After([](Rig& lost, Instant) {
+    lost.RewriteSeldom();
+    lost.world().RunFor(5min);
+    lost.Must(admin::ChangeDatabase(lost.admin(), "acme", {.replicas = 4}));
+    lost.world().RunFor(2 * Rig::kEvery);
+  });
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(rig->Show("acme").record.wanted.size(), 4);
+}
+
 TEST_F(LostSite, NeedsNoLabel) {
   After([](Rig&, Instant) {});
   ASSERT_EQ(
