@@ -138,6 +138,42 @@ TEST_F(PartitionCrossing, AClosedClientsWriteBehindASlowPartitionDoesNotUndoANew
   EXPECT_EQ(again.Do({"GET", KeyIn(0)}), "new");
 }
 
+// A pop of a key that has an end waits for a follower's clock, and any one will do. So only two
+// partitions that have the same hosts both wait when two hosts are paused.
+TEST_F(PartitionCrossing, AClosedClientsPopsAtTwoPartitionsTakeNothing) {
+  app.network().conditions().split_chance = 0;
+  rig.Must(ChangePartitions(Operator(), "acme", {.count = 2}));
+  const Words lists{KeyIn(0), KeyIn(kPartitions - 1)};
+  host::Tenant later = Connect(0, "acme");
+  for (const std::size_t host : {0, 3}) {
+    for (const Database& record : Records("acme")) {
+      rig.Must(rig.admin().Update(record.id, [](Database& placed) {
+        placed.wanted = {"host-0", "host-1", "host-2"};
+        placed.pinned = true;
+        return Result<>();
+      }));
+      rig.Must(MoveDatabase(rig.admin(), record.name, "host-0"));
+    }
+    for (const std::string& list : lists) {
+      ASSERT_THAT(Pipe(later, {{"DEL", list}, {"RPUSH", list, "job"}, {"EXPIRE", list, "1000"}}),
+                  testing::ElementsAre(testing::_, "1", "1"));
+    }
+    {
+      host::Tenant gone = Connect(host, "acme");
+      ASSERT_EQ(gone.Do({"DBSIZE"}), "2");
+      for (const std::size_t follower : {1, 2}) rig.machine(follower).runtime().Pause();
+      for (const std::string& list : lists) gone.Send({"LPOP", list});
+      world.RunFor(610ms);
+    }
+    // Sooner than the primary would ask again.
+    world.RunFor(5ms);
+    for (const std::size_t follower : {1, 2}) rig.machine(follower).runtime().Resume();
+    world.RunFor(3s);
+    for (const std::string& list : lists)
+      EXPECT_EQ(later.Do({"LLEN", list}), "1") << list << " through host " << host;
+  }
+}
+
 TEST_F(PartitionCrossing, EachPartitionGetsTheNumberOfReplicas) {
   for (const std::uint32_t replicas : {4, 2}) {
     rig.Must(ChangeDatabase(Operator(), "big", {.replicas = replicas}));

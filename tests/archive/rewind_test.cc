@@ -311,6 +311,15 @@ TEST_F(Rewind, ProvesNoPurgeWhileAHostThatHadTheOriginalIsAway) {
   expect_unknown();
 }
 
+// Bug 27.124.
+TEST_F(Rewind, LeavesARestoreOfAnEarlierMomentThePasswordOfToday) {
+  Must(To(first));
+  const admin::Password password = admin::MakePassword({}, world().random()).value();
+  Must(admin::ChangeDatabase(admin(), "acme", {.password = password.hash}));
+  const admin::Restored restored = Restore(first).value();
+  EXPECT_EQ(Show(restored.copy.record.name).record.passwords, admin::Passwords{password.hash});
+}
+
 TEST_F(Rewind, KeepsItsReplicasWhateverTheClustersDefault) {
   Must(admin::ChangePartitions(admin(), "acme", {.count = 2}));
   const Instant split = FillAndArchive("third");

@@ -36,6 +36,12 @@ TEST_F(AccountTest, TheLeastPlaceCountsAndIsNamed) {
   EXPECT_FALSE(Now().InDoubt());
 }
 
+TEST_F(AccountTest, TheArchivesFigureAllowsForALeapOfTheOnlyClock) {
+  for (auto& [host, testimony] : said) testimony.leaps = {{At(100), 50s}};
+  EXPECT_EQ(Now().Through(), At(890));
+  EXPECT_EQ(Now().Through(Bound{Place::kArchive, At(500)}), At(450));
+}
+
 TEST_F(AccountTest, AHostThatFellSilentIsInDoubtUntilItsEvictionShowsItLate) {
   said.erase("c");
   EXPECT_EQ(Now().Through(), kUnknown);
