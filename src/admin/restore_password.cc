@@ -43,6 +43,12 @@ Task<Result<std::optional<Database>>> RecordOf(Cluster& cluster, std::optional<D
 
 Task<Result<Passwords>> RestorePassword::Today() {
   NEAP_CO_LET(auto original, co_await RecordOf(cluster_, made_ ? std::nullopt : original_));
+  // A rewind carries the database on, under another id.
+  while (original && original->archiving.replaced_by) {
+    NEAP_CO_LET(auto heir, co_await RecordOf(cluster_, original->archiving.replaced_by));
+    if (!heir || heir->archiving.replaces) break;
+    original = std::move(heir);
+  }
   // A backup that was cut off may have made the unfinished restore itself the owner.
   if (original && original->origin == catalog::Origin{} && original->name == name_)
     original.reset();

@@ -1,4 +1,5 @@
 // Restores of moments between snapshots.
+#include "admin/salvage.h"
 #include "tests/archive/rig.h"
 
 namespace neap::archive {
@@ -41,6 +42,28 @@ TEST_F(ArchivedLog, LeadsToEachWriteThoughItHasYetToBeShipped) {
   EXPECT_EQ(Ask(times[0], {"GETRANGE", "k", "999", "-1"}), ".a");
   EXPECT_EQ(Ask(times[2], {"GETRANGE", "k", "999", "-1"}), ".abc");
   EXPECT_EQ(Ask(emptied, {"DBSIZE"}), "0");
+}
+
+// Bug 27.125. The log does not have what a salvage gives up.
+TEST_F(ArchivedLog, DoesNotLeadAcrossASalvage) {
+  Must(admin::SetArchive(admin(), {.every = 10min}));
+  Must(admin::ChangeDatabase(admin(), "acme", {{.compression = Compression::kNone}}));
+  Fill(3, kKeys, std::string(300, 'v'));
+  Must(admin::PurgeDatabase(admin(), "acme", true));
+  while (Objects("file").empty()) world().RunFor(1s);
+  world().RunFor(2s);
+  for (std::size_t host = 0; host < kHosts; ++host) {
+    for (const std::string& path : machine(host).disk().Paths()) {
+      if (path.starts_with("files/")) machine(host).disk().FlipBit(path, 100);
+    }
+  }
+  const Instant before = world().WallTime();
+  Must(admin::SalvageFiles(admin(), "acme", Must(admin::FindLostFiles(admin(), "acme"))));
+  const std::string left = Do(3, {"DBSIZE"});
+  ASSERT_NE(left, std::to_string(kKeys));
+  world().RunFor(3s);
+  EXPECT_EQ(Ask(Write({"SET", "key-100", "later"}), {"DBSIZE"}), left);
+  EXPECT_EQ(Ask(before, {"DBSIZE"}), std::to_string(kKeys));
 }
 
 TEST_F(ArchivedLog, NeedsNoFlush) {
