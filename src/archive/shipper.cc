@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "collections/collection.h"
+#include "engine/writes.h"
 #include "io/crunch.h"
 
 namespace neap::archive {
@@ -10,6 +12,18 @@ namespace {
 
 constexpr std::size_t kBytesAtOnce = 256 * kKiB;  // In one turn of the loop.
 constexpr std::size_t kSegmentBytes = 8 * kMiB;
+// As the index of a chain's end.
+constexpr LogIndex kBroken = replication::kMaxIndex;
+
+// A salvage takes keys away with no write, so later writes don't fit an earlier snapshot. It logs
+// such an entry before each of its steps, and after the last.
+bool IsOfSalvage(const replication::Entry& entry, FamilyIndex hidden) {
+  constexpr std::size_t kMostBytes = engine::kWriteOverheadBytes + collections::kUnmendedKey.size();
+  if (entry.part != replication::Part::kWhole || entry.body.size() > kMostBytes) return false;
+  std::string_view writes = entry.body.view();
+  const engine::Write first = engine::TakeWrite(writes);
+  return first.family == hidden && first.entry.key == collections::kUnmendedKey;
+}
 
 }  // namespace
 
@@ -25,7 +39,7 @@ Shipper::Shipper(Uplink& uplink, const ImageOf& image_of, replication::Replica& 
       series_(series) {}
 
 const Shipper::End* Shipper::end() const {
-  return chain_ > 0 && log_.Reaches(end_.index) ? &end_ : nullptr;
+  return chain_ > 0 && end_.index != kBroken && log_.Reaches(end_.index) ? &end_ : nullptr;
 }
 
 void Shipper::Begin(End end) {
@@ -41,9 +55,17 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
   while (end() != nullptr && end_.index < through) {
     const Semaphore::Permit room = co_await uplink_.segments.Acquire();
     Segment segment{.previous = end_.object};
-    const LogIndex reached = co_await Gather(through, segment);
+    LogIndex reached = co_await Gather(through, segment);
     if (!Leads()) co_return Deposed();
     if (end() == nullptr) break;
+    const auto salvage = std::ranges::find_if(segment.writes, [this](const auto& write) {
+      return IsOfSalvage(write.entry, replica_.record().settings.hidden_family());
+    });
+    const bool breaks = salvage != segment.writes.end();
+    if (breaks) {
+      reached = salvage->index;
+      segment.writes.erase(salvage + 1, segment.writes.end());
+    }
 
     const engine::Manifest& manifest = replica_.store().history().manifest();
     segment.record = replica_.record();
@@ -51,7 +73,7 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
     segment.flushed = log_.FlushedBy(reached);
     SegmentName name{{end_.position, series_, Instant::max()}, {epoch_, through}, moment};
     if (!segment.writes.empty()) name.stamp.floor = segment.writes.front().entry.time;
-    if (reached < through) {
+    if (reached < through || breaks) {
       name.end = {segment.writes.back().entry.epoch, reached};
       name.moment = segment.TimeOf(segment.writes.back());
     }
@@ -63,7 +85,7 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
         [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
     NEAP_CO_TRY(co_await vault.Put(replica_.record().id, ToString(name),
                                    [&] { return OnceConfirmed(contents, name.stamp.floor); }));
-    end_ = {name.end, reached, ToString(name), name.moment};
+    end_ = {name.end, breaks ? kBroken : reached, ToString(name), name.moment};
     ++tally_.segments;
     uplink_.uploaded_bytes += contents.size();
   }

@@ -221,13 +221,24 @@ Task<Result<std::vector<FileId>>> AnnounceLoss(engine::Engine& engine,
   std::vector<FileId> of_members;
   const auto announce = [&](engine::Transaction& transaction) -> Task<Result<>> {
     const FamilyIndex hidden = transaction.hidden_family();
-    if (hidden >= manifest.families.size()) co_return {};
     of_members.clear();
-    for (const FileInfo& held : engine::Files({.families = {manifest.families[hidden]}})) {
-      if (std::ranges::count(files, held.id) > 0) of_members.push_back(held.id);
+    if (hidden < manifest.families.size()) {
+      for (const FileInfo& held : engine::Files({.families = {manifest.families[hidden]}})) {
+        if (std::ranges::count(files, held.id) > 0) of_members.push_back(held.id);
+      }
     }
-    if (of_members.empty()) co_return {};
-    transaction.Put(hidden, kUnmendedKey, "", std::nullopt);
+    if (of_members.empty() && transaction.format() < Format::kV6) co_return {};
+    // It is written even if it stays as it is, since that ends the archive's log.
+    bool unmended = !of_members.empty();
+    if (!unmended) {
+      NEAP_CO_LET(const auto earlier, co_await transaction.Get(hidden, kUnmendedKey));
+      unmended = earlier.has_value();
+    }
+    if (unmended) {
+      transaction.Put(hidden, kUnmendedKey, "", std::nullopt);
+    } else {
+      transaction.Delete(hidden, kUnmendedKey);
+    }
     co_return {};
   };
   NEAP_CO_TRY(co_await engine.Transact({.upkeep = true}, announce));

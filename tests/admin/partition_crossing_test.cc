@@ -152,7 +152,8 @@ TEST_F(PartitionCrossing, AClosedClientsPopsAtTwoPartitionsTakeNothing) {
         placed.pinned = true;
         return Result<>();
       }));
-      rig.Must(MoveDatabase(rig.admin(), record.name, "host-0"));
+      rig.Must(MoveDatabase(rig.admin(), catalog::PartitionName("acme", PartitionNumber(record)),
+                            "host-0"));
     }
     for (const std::string& list : lists) {
       ASSERT_THAT(Pipe(later, {{"DEL", list}, {"RPUSH", list, "job"}, {"EXPIRE", list, "1000"}}),

@@ -57,13 +57,13 @@ TEST_F(ArchivedLog, DoesNotLeadAcrossASalvage) {
       if (path.starts_with("files/")) machine(host).disk().FlipBit(path, 100);
     }
   }
-  const Instant before = world().WallTime();
+  const Instant before = Write({"SET", "kept", "earlier"});
   Must(admin::SalvageFiles(admin(), "acme", Must(admin::FindLostFiles(admin(), "acme"))));
   const std::string left = Do(3, {"DBSIZE"});
-  ASSERT_NE(left, std::to_string(kKeys));
+  ASSERT_NE(left, std::to_string(kKeys + 1));
   world().RunFor(3s);
-  EXPECT_EQ(Ask(Write({"SET", "key-100", "later"}), {"DBSIZE"}), left);
-  EXPECT_EQ(Ask(before, {"DBSIZE"}), std::to_string(kKeys));
+  EXPECT_EQ(Ask(Write({"APPEND", "kept", "later"}), {"DBSIZE"}), left);
+  EXPECT_EQ(Ask(before, {"DBSIZE"}), std::to_string(kKeys + 1));
 }
 
 TEST_F(ArchivedLog, NeedsNoFlush) {

@@ -362,6 +362,7 @@ TEST_F(DepartedClients, NorDoesOneInABlockThatSharesItsPipelinesBatch) {
   cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
   {
     Tenant client(cluster_, laptop_, 3);
+    ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
     world_.RunFor(2s);
     client.Send({"SET", "other", "old"});
     client.Send({"MULTI"});
