@@ -20,7 +20,7 @@ Three are of one kind: a rewind's copy has a new id, and a split's child a new r
 | run | what it did | result |
 | --- | --- | --- |
 | chains | One tenant of every type, with patches and expiring fields, goes through random splits, clones, templates, backups, exports, imports, restores, rewinds and their undoing, changes of replicas, purges, power losses and rebuilds. Most meet a kill or a pause of a host, of etcd or of the command. Every key is compared with Valkey after each, and the disks are searched after each purge | held, in 2 runs of 400 s |
-| a crowd | 1,800 clients on four hosts 3 ms apart, with syncs of 5 to 25 ms, through seven splits, marks, clones, restores, purges and changes of replicas, most of them beside a fault. They count, queue, append, read streams, and give up on pipelines to several partitions | held: 517,840 replies, and 3,885 requests cut off. 13 jobs went with cut connections |
+| a crowd | 1,800 clients on four hosts 3 ms apart, with syncs of 5 to 25 ms, through seven splits, marks, clones, restores, purges and changes of replicas, most of them beside a fault. They count, queue, append, read streams, and give up on pipelines to several partitions | held: 517,840 replies, and 3,885 requests cut off. 13 jobs went with pops whose outcome was unknown |
 | a lagging import | Keys and fields end within seconds, and are saved, renamed and copied at the source while every host is frozen, killed, purged or rebuilt | held. Three keys differed, which Valkey had kept as empty hashes |
 | before `upgrade --finish` | Each new operator's command, on a cluster from 0.5; a backup of format 6; a file with expiring fields | each was refused, but for plain imports and exports |
 | accepting a loss | A restore of the writes that it gave up | a gap, whose error names the moment that has them |

@@ -14,6 +14,6 @@ Receipts give the folder, so that an operator can delete it. `archive restore NA
 
 **The cost.** If the note of a drop never reached the store, and the catalog is then lost, that database stays in the archive until an operator deletes it. Every receipt says so.
 
-**Why the simulation missed it.** It checks that what is forgotten leaves the archive, and never loses all of a database's hosts.
+**Why the simulation missed it.** It never destroys all of a database's hosts.
 
 **The tests.** `ForgottenSecret.*`.
