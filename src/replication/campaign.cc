@@ -214,8 +214,9 @@ Task<bool> Replica::Contest(Uptime& unled_since) {
 
 // After a restart or a creation, a preferred primary that is there is most likely queueing for the
 // catalog, with all the others. To stand would add two changes to that queue: its own, and the
-// handover.
+// handover. An operator waits for a copy, and learns that it has failed only once all have tried.
 bool Replica::LeavesItToPreferred(const Votes& votes) {
+  if (NeedsSeed()) return false;
   const NodeName& preferred = record().wanted.front();
   const bool beginning = store_.standing() == Standing::kRestarted || record().config.epoch == 0;
   if (!beginning || asked_ || record().accept_loss_on || preferred == context_.self) return false;
