@@ -34,6 +34,23 @@ def usage(cluster, *flags):
             for row in rows}
 
 
+def busiest(cluster):
+    return re.findall(r'busiest_requests_per_second{id="(\w+)"', cluster.get("host-0"))
+
+
+def test_metrics_give_the_busiest_tenants_by_id_and_name_none(cluster):
+    """Bug 27.101. Anyone may read them."""
+    client = cluster.create("a-tenant")
+
+    def after_a_request():
+        client.get("k")
+        usage(cluster)  # It ends the period that the metrics are of.
+        assert "a-tenant" not in cluster.get("host-0")
+        return busiest(cluster)
+
+    assert wait_until(after_a_request) == [cluster.json("db", "show", "a-tenant")["id"]]
+
+
 def test_a_flood_is_named_and_billed_exactly_through_faults(start_cluster, monkeypatch):
     monkeypatch.setenv("NEAP_RESTLESS", "true")
     monkeypatch.setenv("NEAP_CORES", "3")
@@ -50,8 +67,7 @@ def test_a_flood_is_named_and_billed_exactly_through_faults(start_cluster, monke
     assert min(loud[key] for key in ("requests_per_s", "cpu_cores", "read_p99_s")) > 0
 
     usage(cluster)  # It ends the period that the metrics are of.
-    named = re.findall(r'busiest_requests_per_second{database="(\w+)"', cluster.get("host-0"))
-    assert len(named) <= 10
+    assert len(busiest(cluster)) <= 10
 
     # AUTH came from a guest, but its reply went to the tenant.
     wanted = (len(reads), len(reads) * len(encode("GET", "k")),

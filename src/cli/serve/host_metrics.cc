@@ -133,15 +133,17 @@ void AddEngines(Metrics& metrics, const engine::Counters& counters) {
   metrics.Count("failed_jobs", "Jobs that failed.", counters.jobs_failed);
 }
 
+// Anyone may read metrics, and a database's name is its tenant's login. So they go by ids.
 void AddBusiest(Metrics& metrics, const host::UsageRecorder::Busiest& busiest) {
   const auto rate = [&](std::uint64_t count) {
     return static_cast<double>(count) / ToSeconds(busiest.period);
   };
   for (const auto& [id, name, usage] : busiest.rows) {
+    const std::string label = fmt::format("{:016x}", static_cast<std::uint64_t>(id));
     metrics.Gauge("busiest_requests_per_second", "Of the tenants that sent it the most lately.",
-                  rate(usage.requests), {{"database", name}});
+                  rate(usage.requests), {{"id", label}});
     metrics.Gauge("busiest_bytes_per_second", "What the same tenants sent and were sent.",
-                  rate(usage.received_bytes + usage.sent_bytes), {{"database", name}});
+                  rate(usage.received_bytes + usage.sent_bytes), {{"id", label}});
   }
 }
 
