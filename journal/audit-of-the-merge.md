@@ -37,9 +37,24 @@ P21 and P22 leave out databases that have been copied, since a copy's archive ha
 
 ## Runs
 
-| seed | program | flags | requests | faults | broken |
-| --- | --- | --- | --- | --- | --- |
-| 2701 | fefd8cb3 | `--drills 0 --aimed 0 --storm 150 --only split split_a_ledger` | 152,341 | 69 | P17, as above |
+| seed | program | flags | requests | broken |
+| --- | --- | --- | --- | --- |
+| 2701 | fefd8cb3 | `--drills 0 --aimed 0 --storm 150 --only split split_a_ledger` | 152,341 | P17, as above |
+| 2702 | 27.100's fix | none. It was ended in the storm's first round, since a search of the archive took minutes | 487,179 | B4, B5, B9, P1, P2, P8 and S5, all on time; P6 |
+| 2703 | a62e5e4c | `--drills 0 --aimed 0 --storm 180 --only split_as_primaries_fail` | 204,960 | P17 |
+| 2704 | a62e5e4c | `--upgrade-from` 0.5, `--drills 50 --aimed 60` | 553,626 | **T12**; W28 and W33; B9 and P1, on time |
+
+| finding | cause |
+| --- | --- |
+| T12 | [27.101](bugs/27.101-metrics-named-tenants.md), fixed |
+| Late purges and rewrites, by up to 21 s in 2702 and 0.3 s in 2704; a write that waited 0.56 s in a move | The hosts' loops waited for a core for 43% and 30% of the time, and for over half around the three late files that were traced. Their logs show no refusal. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), but it was not proved on a quiet machine. Every file went, and no claim was false |
+| P6 | The audit's fault. `db purge` does not wait long for etcd before it begins, and the audit did not run it again |
+| P17, in 2703 | The audit's fault. Two dropped databases had had one clone's name, and each has its row. Dropped rows are now left out |
+| `last_proved` went back to `null` after a split, 8 times in 2702 and 2703 | The audit had let that pass, and now counts it. It is 27.123, but for two at which etcd and the hosts were away |
+| W28, in 2704 | The audit's fault. Before `upgrade --finish` it asked for the lines that `INFO` has gained. It now asks only for the count, and `desks_test.cc` and `counting_test.cc` have the rest |
+| W33 | The audit's fault. A cursor now works on another host, as W46 promises. The drill checks that it goes on at the right key, and that another database refuses it |
+
+The archive had 8,900 objects in 2702, and the audit started a process to decrypt each. It now does that itself.
 
 ## Other tests that changed
 
@@ -50,3 +65,6 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | Formats 3 and 4 no longer run: `test_upgrade.py`, `test_migration.py`, `OldExpiries`, and a dozen tests that set one of those formats | As strict, for all that can still happen. Each dropped case needed a running node at format 3 or 4. W31 and U1 now say "the previous release" |
 | `OneWrongClock.ThatWasSetBackDuringARestartAtFormat3...` became a test of `clock/` alone | Less: no whole cluster starts on such a manifest with its clock set back |
 | `ReturningWaiters.AMoveIsBrief` has an heir that was told who is blocked | Less: nothing times a move to one that was not. The order of answers at such a primary has a new test |
+| Four outside cases that ran at format 3 (12.62, 20.11, 20.14 and 20.41) | Their replacements have the same scenes and assertions, on simulated machines. `ABackupThatSpansTheUpgradeIsAskedAbout` is less by just open bug 27.21 |
+| The simulation excuses "members may have been given up" during a salvage, and a file in `files/` may have no owner | As strict. The first is a refusal, and counts once that salvage has ended. The second excuses no marker |
+| `test_receipts.py` asks for 0.6's sentence about one clock | As strict |

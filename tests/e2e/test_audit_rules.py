@@ -47,6 +47,8 @@ SAMPLES = {
              left=dict(out="ok", t0=7, t1=7, reply=3000)),
         dict(after=["v"]), dict(life_s=9.3), dict(life_s=8.7)),
     "a foreign cursor": (dict(reply=ERROR), dict(reply=["0", []])),
+    "a cursor of another host": (dict(reply=["7", ["b"]], following=["b"]),
+                                 dict(reply=["7", ["a"]]), dict(reply=["0", []])),
     "cursors across hosts and restarts": (
         dict(command="SSCAN", members=["a", "b"], pages=[["7", ["b"]], ["0", ["a"]]]),
         dict(pages=[["7", ["b"]], ERROR]), dict(pages=[["7", ["b"]], ["0", []]]),

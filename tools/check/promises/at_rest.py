@@ -13,7 +13,7 @@ def list_and_count(link: wire.Link, pen: Pen) -> bool:
     lists = [dict(disordered=keys != sorted(set(keys)), new=sorted({*keys} - {*first}),
                   gone=sorted({*first} - {*keys})) for keys in (first, scanned, listed, last)]
     pen.observe("lists at rest", lists=lists, may_end=list(filter(tenants.is_brief, first)))
-    counted = re.search(r"db0:keys=(\d+),expires=", told) if "cmdstat_dbsize:" in told else None
+    counted = re.search(r"db0:keys=(\d+)\b", told)
     pen.observe("counts at rest", counts=[len(listed), None if wire.error(size) else size,
                                           counted and int(counted[1]), len(last)])
     return bool(first == last)

@@ -164,8 +164,11 @@ class Replies(Drills):
                                   ["ZADD", "ZSCAN", *(w for m in members for w in (1, m))]]):
                 return
             with link_to(HOSTS[0], witness) as here, link_to(HOSTS[1], witness) as there:
-                cursor = here.call("SCAN", 0, "COUNT", 10)[0]
-                self.pen.observe("a foreign cursor", reply=there.call("SCAN", cursor))
+                cursor, first_page = here.call("SCAN", 0, "COUNT", 10)
+                with wire.Link(HOSTS[0], "hot") as other:
+                    self.pen.observe("a foreign cursor", reply=other.call("SCAN", cursor))
+                self.pen.observe("a cursor of another host", reply=there.call("SCAN", cursor),
+                                 following=here.call("KEYS", "*")[len(first_page):][:10])
             walks = {command: [page(command, "0")] for command in ("HSCAN", "SSCAN", "ZSCAN")}
             with self.levers.killed(HOSTS):
                 pass

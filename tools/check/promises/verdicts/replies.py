@@ -125,6 +125,8 @@ RULES = {
     "an only clock put right": Rule("W29", expiries_are_right_again),
     "SCAN beside a writer": Rule("W18", scan_is_in_order_and_whole),
     "a foreign cursor": Rule("W33", lambda reply: bool(error(reply))),
+    "a cursor of another host": Rule(
+        "W46", lambda reply, following: bool(error(reply) or reply[1] == following)),
     "cursors across hosts and restarts": Rule("W33", gives_each_member_once),
     "a push that expires at once": Rule("W35", waiter_is_told),
     "a wait with no primary": Rule("W35", is_no_null),
