@@ -68,3 +68,7 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | Four outside cases that ran at format 3 (12.62, 20.11, 20.14 and 20.41) | Their replacements have the same scenes and assertions, on simulated machines. `ABackupThatSpansTheUpgradeIsAskedAbout` is less by just open bug 27.21 |
 | The simulation excuses "members may have been given up" during a salvage, and a file in `files/` may have no owner | As strict. The first is a refusal, and counts once that salvage has ended. The second excuses no marker |
 | `test_receipts.py` asks for 0.6's sentence about one clock | As strict |
+| `DepartedClients.NorDoesOneInABlock...` makes one write first | Stricter: it had passed without its fix |
+| `ClusterClientTest.AnOrdinaryDatabaseIsOneShard` has two lines for followers | As strict: each line is matched |
+| The geo search over the pole has its corner just inside the map | As strict. The very edge is now compared with a real Redis |
+| `ARefusalOfOperationsQuotesTheLimitOfTheWhole` sends two heavy writes, and its share is all of the limit | As strict on the refusal. It no longer shows a share that differs from the whole. T11's "as documented" now has a cap on one request's weight, which 25.33 needed |
