@@ -9,11 +9,12 @@ The scripts were made for this check, and are not in the project. The machine wa
 | --- | --- | --- |
 | [27.120](bugs/27.120-the-archive-of-a-forgotten-database.md) | The only copy of a database was erased | the archive, and a rebuild of the catalog |
 | [27.121](bugs/27.121-a-purge-that-forgot-a-rewind.md) | `purged_through` passed a value that a silent host still had | rewinds, and proofs |
+| [27.126](bugs/27.121-a-purge-that-forgot-a-rewind.md#27126-it-forgot-the-deadlines-too) | `purges` called a late database on time | rewinds, and deadlines |
 | [27.125](bugs/27.125-a-restore-across-a-salvage.md) | A restore was of no moment that ever was | the archive, and salvage |
 | [27.122 to 27.124](bugs/27.121-a-purge-that-forgot-a-rewind.md#three-small-ones) | Too few replicas after a site's restore; no `last_proved` after a split; a needless new password | |
 
 All are fixed, and no release had them. Each was predicted from the code before it was run. No random fault found anything.
-Three are of one kind: a rewind's copy has a new id, and a split's child a new record, so whatever goes by the record forgets the rest. Any new use of a record should ask what those two do to it.
+Four are of one kind: a rewind's copy has a new id, and a split's child a new record, so whatever goes by the record forgets the rest. Any new use of a record should ask what those two do to it.
 
 ## What held
 

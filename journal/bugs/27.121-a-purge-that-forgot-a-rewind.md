@@ -15,6 +15,13 @@
 
 **The test.** `Rewind.ProvesNoPurgeWhileAHostThatHadTheOriginalIsAway`.
 
+## 27.126: it forgot the deadlines too
+
+A key was deleted, the pool was paused, and the database was rewound to a later moment. 12 s past the key's deadline every host still had it, and `purges` said `on time`. Without the rewind it said `late`.
+
+Lateness gives a copy an interval of grace from its creation, and a rewind's copy is new. [25.13](25.12-a-copy-that-forgot-the-present.md) had mended that for the archive alone, and four other places had the same rule.
+All five now ask `purge::GraceFrom`. The test is `Rewind.HidesNoLateness...`.
+
 ## Three small ones
 
 | bug | what was seen | cause | test |

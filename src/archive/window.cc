@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "purge/grace.h"
 #include "schedule/measures.h"
 
 namespace neap::archive {
@@ -175,12 +176,7 @@ Duration Lateness(Instant through, const catalog::Database& record, const Terms&
                   Instant now) {
   if (through >= now) return {};
   const Duration interval = record.settings.interval;
-  // A copy brings its source's old deletions, and has an interval of its own to purge them in.
-  // That of a rewind has not: it was told to erase what was overdue. See admin/inheritance.h.
-  const Instant since = terms.erase_before == Instant{}
-                            ? record.created
-                            : std::min(record.created, terms.erase_before);
-  const Instant purged = std::max(through, since) + interval;
+  const Instant purged = std::max(through, purge::GraceFrom(record)) + interval;
   const Duration lateness = now - std::min(purged, terms.ended.value_or(purged)) - terms.keep;
   return lateness > schedule::Allowance(interval + terms.keep) ? lateness : Duration::zero();
 }

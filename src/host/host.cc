@@ -25,6 +25,7 @@
 #include "host/reports/usage_archive.h"
 #include "host/routing/stored_bytes.h"
 #include "io/patience.h"
+#include "purge/grace.h"
 #include "replication/handover_flush.h"
 #include "replication/timing.h"
 
@@ -155,7 +156,7 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
     volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
                                                   schedule::Rewrite rewrite) {
       // A copy has an interval of its own for the older files that it came with.
-      if (const Instant created = replicas_.Find(db)->record().created;
+      if (const Instant created = purge::GraceFrom(replicas_.Find(db)->record());
           rewrite.purged_through < created) {
         rewrite.in_service =
             std::max(rewrite.in_service, std::min(created + rewrite.interval, rewrite.finished));

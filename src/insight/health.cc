@@ -7,6 +7,7 @@
 #include "admin/whole_view.h"
 #include "base/units.h"
 #include "catalog/partitions.h"
+#include "purge/grace.h"
 
 namespace neap::insight {
 namespace {
@@ -149,8 +150,8 @@ Trouble Silence(const NodeName& name, std::string_view error) {
 
 bool FreshCopy(const DatabaseView& view) {
   const purge::Account account = view.Account();
-  const Instant created = view.record.created;
-  return account.Reached() < created && account.now() < created + view.record.settings.interval;
+  const Instant from = purge::GraceFrom(view.record);
+  return account.Reached() < from && account.now() < from + view.record.settings.interval;
 }
 
 Purge PurgeOf(const DatabaseView& view) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "purge/grace.h"
 #include "schedule/measures.h"
 
 namespace neap::purge {
@@ -36,7 +37,7 @@ bool Unchecked(const std::map<NodeName, Testimony>& testimonies, bool one_clock)
 Account::Account(const catalog::Database& record, const std::map<NodeName, Testimony>& testimonies,
                  Instant asked, bool on_one_machine)
     : last_proved_(record.last_proved),
-      created_(record.created),
+      created_(GraceFrom(record)),
       interval_(record.settings.interval) {
   if (record.undated_purges > 0) undated_ = record.settings.purge_before;
   // A holder that has nothing is purged through now, so one fast clock must not decide when that
@@ -180,7 +181,6 @@ bool Account::InDoubt() const {
          });
 }
 
-// A copy brings its source's old deletions, and has an interval of its own to purge them in.
 Duration Account::Lateness(Instant through, Instant time) const {
   const Duration lateness = time - std::max(through, created_) - interval_;
   return lateness > schedule::Allowance(interval_) ? lateness : Duration::zero();

@@ -379,6 +379,24 @@ TEST_F(PastSecret, OrARestoreToBetweenItsDeletionAndItsPurge) {
 }
 
 // Bug 25.13.
+// Bug 27.126.
+TEST_F(Rewind, HidesNoLatenessOfWhatWasDeletedBeforeItsMoment) {
+  Must(admin::ChangeDatabase(admin(), "acme", {{.interval = 100s}}));
+  Must(admin::PurgeDatabase(admin(), "acme", true));
+  Must(admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
+    settings.pool_paused = true;
+    return Result<>();
+  }));
+  Do(0, {"DEL", "key-0"});
+  const Instant deleted = world().WallTime();
+  world().RunFor(60s);
+  Must(To(world().WallTime() - 1s));
+  world().RunFor(deleted + 120s - world().WallTime());
+  const admin::DatabaseView view = Show("acme");
+  ASSERT_LT(view.PurgedThrough(), deleted);
+  EXPECT_GE(view.Account().Overdue(), 20s);
+}
+
 TEST_F(Rewind, GivesWhatWasDeletedBeforeItsMomentNoLaterDeadline) {
   Must(admin::SetArchive(admin(), {.keep = 2min}));
   Do(0, {"SET", "secret", kSecret});

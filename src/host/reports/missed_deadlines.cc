@@ -4,6 +4,7 @@
 
 #include "host/finding/common_time.h"
 #include "host/reports/figures.h"
+#include "purge/grace.h"
 
 namespace neap::host {
 namespace {
@@ -31,8 +32,7 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
       rest = std::min<Duration>(rest, interval / (2 * Review::kSteps));
       const std::optional<Instant> through = replica.store().VouchedThrough();
       if (!through || *through == purge::kUnknown) return;
-      // A copy has an interval of its own for the older files that it came with.
-      const schedule::Rewrite state{.purged_through = std::max(*through, record.created),
+      const schedule::Rewrite state{.purged_through = std::max(*through, purge::GraceFrom(record)),
                                     .finished = now,
                                     .interval = interval};
       if (Missed(state) && (!worst || Lateness(state) > Lateness(worst->rewrite)))
