@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "purge/grace.h"
 #include "schedule/measures.h"
 
 namespace neap::archive {
@@ -62,6 +63,13 @@ std::string_view WhyLeftOut(const catalog::Archive& archive, const catalog::Data
 
 std::string EndNoteName(std::uint64_t series, bool excluded) {
   return fmt::format("ended-{:x}-{:d}", series, excluded);
+}
+
+bool HasLeft(const Contents& contents, std::optional<bool> excluded) {
+  if (!excluded) return HasLeft(contents, true) || HasLeft(contents, false);
+  return !contents.snapshots.empty() &&
+         std::ranges::count(contents.drop_notes,
+                            EndNoteName(contents.snapshots.back().stamp.series, *excluded)) > 0;
 }
 
 std::size_t CountDue(const Contents& contents, const Terms& terms, Instant now) {
@@ -168,12 +176,7 @@ Duration Lateness(Instant through, const catalog::Database& record, const Terms&
                   Instant now) {
   if (through >= now) return {};
   const Duration interval = record.settings.interval;
-  // A copy brings its source's old deletions, and has an interval of its own to purge them in.
-  // That of a rewind has not: it was told to erase what was overdue. See admin/inheritance.h.
-  const Instant since = terms.erase_before == Instant{}
-                            ? record.created
-                            : std::min(record.created, terms.erase_before);
-  const Instant purged = std::max(through, since) + interval;
+  const Instant purged = std::max(through, purge::GraceFrom(record)) + interval;
   const Duration lateness = now - std::min(purged, terms.ended.value_or(purged)) - terms.keep;
   return lateness > schedule::Allowance(interval + terms.keep) ? lateness : Duration::zero();
 }

@@ -25,6 +25,7 @@
 #include "host/reports/usage_archive.h"
 #include "host/routing/stored_bytes.h"
 #include "io/patience.h"
+#include "purge/grace.h"
 #include "replication/handover_flush.h"
 #include "replication/timing.h"
 
@@ -155,7 +156,7 @@ Host::Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Net
     volume.engines.on_rewrite = [this, &counters](DbId db, std::string_view family,
                                                   schedule::Rewrite rewrite) {
       // A copy has an interval of its own for the older files that it came with.
-      if (const Instant created = replicas_.Find(db)->record().created;
+      if (const Instant created = purge::GraceFrom(replicas_.Find(db)->record());
           rewrite.purged_through < created) {
         rewrite.in_service =
             std::max(rewrite.in_service, std::min(created + rewrite.interval, rewrite.finished));
@@ -203,6 +204,9 @@ Task<Result<>> Host::Serve() {
     co_await probation_.Begin(disk);
     co_await RecallLeaps(replicas_, disk);
     scope_.Spawn(StoreLeaps(replicas_.context(), disk));
+    for (const replication::Context& other : std::ranges::subrange(sound + 1, folders.end())) {
+      if (!other.failure) scope_.Spawn(RemoveLeapsDraft(runtime_, volumes_.of(other).disk));
+    }
   }
   scope_.Spawn(RecordMissedDeadlines(replicas_, rewrites_));
   NEAP_CO_TRY(peers_.Listen(network_, options_.self.peer));
@@ -386,13 +390,13 @@ Task<Result<replication::Seed>> Host::CopySource(catalog::Database record) {
     co_return Fail(ErrorKind::kUnavailable, "its source, {}, is not serving", source.name);
   }
   NEAP_CO_LET(CopiedImage copy,
-              co_await CopyImage(
-                  runtime_, network_, FilesOf(record.id), {primary->peer, primary->name}, source.id,
-                  record.id, std::min(source.settings.interval, record.settings.interval),
-                  [&] { return MatchSource(catalog_, record, source.id, runtime_.format()); }));
+              co_await CopyImage(runtime_, network_, FilesOf(record.id),
+                                 {primary->peer, primary->name}, source.id, record.id,
+                                 std::min(source.settings.interval, record.settings.interval),
+                                 [&] { return MatchSource(catalog_, record, source.id); }));
   if (!MakeOrdinary(copy.image.manifest))
     co_return Fail(ErrorKind::kUnavailable, "its source, {}{}", source.name, kSourceSplit);
-  co_return SeedOf(std::move(copy.image), std::move(copy.files), runtime_.format());
+  co_return SeedOf(std::move(copy.image), std::move(copy.files));
 }
 
 // How many databases would be held up if this host stopped now, and could be spared that.

@@ -4,6 +4,7 @@
 
 #include "host/finding/common_time.h"
 #include "host/reports/figures.h"
+#include "purge/grace.h"
 
 namespace neap::host {
 namespace {
@@ -31,14 +32,13 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
       rest = std::min<Duration>(rest, interval / (2 * Review::kSteps));
       const std::optional<Instant> through = replica.store().VouchedThrough();
       if (!through || *through == purge::kUnknown) return;
-      // A copy has an interval of its own for the older files that it came with.
-      const schedule::Rewrite state{.purged_through = std::max(*through, record.created),
+      const schedule::Rewrite state{.purged_through = std::max(*through, purge::GraceFrom(record)),
                                     .finished = now,
                                     .interval = interval};
       if (Missed(state) && (!worst || Lateness(state) > Lateness(worst->rewrite)))
         worst = {.db = record.name, .rewrite = state, .missed_deadline = true};
     });
-    if (worst && runtime.format() >= Format::kV4) {
+    if (worst) {
       co_await time.Consult({});  // This host's clock may be the one that is wrong.
       worst->rewrite.finished = time.Now() - (runtime.Now() - looked);
       if (Missed(worst->rewrite)) log.Add(*std::move(worst));

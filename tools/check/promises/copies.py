@@ -3,9 +3,10 @@ import contextlib
 import hmac
 import pathlib
 import random
-import subprocess
 import time
 from typing import Any
+
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from . import sweeper, tenants, wire
 from .chores import Operator
@@ -77,17 +78,41 @@ class Copies:
         if self.fleet.ask("archive", "set", "--keep", f"{LAST_KEEP_S}s") is None:
             raise RuntimeError("the archive's --keep could not be shortened")
 
+    def erase_from_the_archive(self, chance: random.Random) -> None:
+        if self.archiving:
+            self.erase(chance, "purge", chance.choice(("hot", "weekly")))
+
+    def erase(self, chance: random.Random, verb: str, db: str) -> None:
+        """By `db purge` or `db drop`."""
+        asked, flags = time.time(), ["--archive"] + ["--yes"] * (verb == "drop")
+        if self.operator.insist(chance, "db", verb, db, *flags, promise="P22") is not None:
+            self.pen("erased", db=db, through=asked, dropped=verb == "drop")
+            self.check_what_it_claims(chance)
+
+    def check_what_it_claims(self, chance: random.Random) -> None:
+        if self.archiving:
+            self.pen("archive read", t0=time.time(), found=self._markers())
+
     def search_the_archive(self) -> None:
-        """Decrypts as docs/formats/archive.md says. GCM is CTR from the count of 2."""
-        key, began, objects = bytes.fromhex(self.key_file.read_text()), time.time(), {}
+        began, found = time.time(), self._markers()
+        self.pen("archive read", t0=began, found=found)
+        self.pen("archive searched", t0=began, keep=LAST_KEEP_S, found=found)
+
+    def _markers(self) -> dict[str, str]:
+        """Each with an object that has it. It decrypts as docs/formats/archive.md says, and GCM is
+        CTR from the count of 2."""
+        key, in_the_clear = bytes.fromhex(self.key_file.read_text()), set()
+        found: dict[str, str] = {}
         for path in self.folder.glob("*/*/**/*"):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                objects[str(path.relative_to(self.folder))] = path.read_bytes()
-        found: dict[str, str] = {}
-        for name, sealed in objects.items():
-            own = hmac.digest(key, name.partition(".")[0].encode(), "sha256")
-            found |= dict.fromkeys(sweeper.markers_in(subprocess.run(
-                ["openssl", "enc", "-d", "-aes-256-ctr", "-K", own.hex(),
-                 "-iv", sealed[3:15].hex() + "00000002"],
-                input=sealed[15:-16], capture_output=True, check=True).stdout), name)
-        self.pen("archive searched", t0=began, keep=LAST_KEEP_S, found=found)
+                if len(sealed := path.read_bytes()) > 31:
+                    name = str(path.relative_to(self.folder))
+                    own = hmac.digest(key, name.partition(".")[0].encode(), "sha256")
+                    cipher = Cipher(algorithms.AES(own), modes.CTR(sealed[3:15] + b"\0\0\0\2"))
+                    found |= dict.fromkeys(
+                        sweeper.markers_in(cipher.decryptor().update(sealed[15:-16])), name)
+                    in_the_clear |= sweeper.markers_in(sealed)
+        if found:
+            self.pen.probe("T14", not found.keys() & in_the_clear,
+                           "the archive shows no marker until it is decrypted", "searches")
+        return found
