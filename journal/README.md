@@ -64,6 +64,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Old folders of etcd](etcd-old-folders.md) | A member has the others commit an entry before it starts, or else only the longest logs start | An old folder undoes no failover, for a second more at a restart of all |
 | [Two replicas at least](two-replicas-at-least.md) | Remove the mode with one replica, instead of guarding it again | Four ways to lose writes are gone, with 430 lines |
 | [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
+| [Three loops in a large fleet](large-fleets.md) | A late answer buys no handshake and no election | `status` is right with 1,200 hosts |
 | [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
 | [Costs of a fleet](costs-of-a-fleet.md) | Gather failed logins, keep the list of nodes on disk, and watch in a ring | A restart lists as many keys as there are hosts, not their square |
 | [Knowing who is who](identity.md) | Folders, starts and peers prove whose they are | A mixed-up folder, name or address loses nothing |
@@ -159,6 +160,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The drill at growing sizes](drill-at-size.md) | Time it on 75, 300 and 1,200 hosts of one machine | Creating slows as hosts are added, so only the smallest ended |
 | [The drill of version 0.1](drill-of-0.1.md) | 24,000 tenants on 250 machines, through a power loss | Nothing was lost, and the pool peaked at 1.83 times its average |
 | [Four questions for many machines](many-machines.md) | Rates, repair, the promises and costs, on separate machines | 8 primaries write 6.9 times as much as one |
+| [Where the time goes](where-the-time-goes.md), and [in full](where-the-time-goes-in-full.md) | The main job on 1,200 hosts, beside its limits | The machines mostly wait, for etcd |
 | [A newcomer's walk-through](walk-through.md) | Follow the manual as written, from a fresh clone and from the package | Four stumbles and four untrue statements mended |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |

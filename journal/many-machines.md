@@ -93,7 +93,7 @@ It also missed 9 and 23 hosts then, which lead about 180 and 460, so 17.60 expla
 
 ## Bugs
 
-None of these, nor 16.170 to 16.173, has a fix or a test.
+This is how they showed. [Three loops](large-fleets.md) has their causes and fixes.
 
 **17.60: `status` calls healthy nodes down.** With 1,200 hosts and 300 workers and no database, it found 785, 1,008 and 1,014 hosts up, and 38 to 145 workers. It spends 5.5 s of CPU on one thread, about 4 ms for each node, while each call's 2 s run.
 

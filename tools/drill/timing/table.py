@@ -181,7 +181,8 @@ def print_checks(run: Run) -> None:
                        ("rest", run.plan.tenants - run.plan.first_creations)):
         print(f"- {count:,} creations took {steps['create'][key]['seconds']:.1f} s.",
               steps["create"][key].get("failed", ""))
-    for step, status in ((step, steps[step]["status"]) for step in steps if "status" in steps[step]):
+    statuses = {step: facts["status"] for step, facts in steps.items() if "status" in facts}
+    for step, status in statuses.items():
         print(f"- In `{step}`, `status` took {status['seconds']:.1f} s, and found "
               f"{status['hosts']} hosts and {status['workers']} workers up, and "
               f"{status['serving']} databases serving.")

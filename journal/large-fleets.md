@@ -1,0 +1,54 @@
+# Three loops in a large fleet
+
+[The first run with 1,200 hosts](many-machines.md#bugs) failed in three ways. In each, a slow answer bought more TLS handshakes, which made answers slower.
+The simulation missed them because a handshake cost nothing there, and the client of etcd did not run in it at all. A test can now give a machine a cost for each handshake, and that client runs against simulated members.
+
+## What changed
+
+Each figure is from the named test, with only that fix taken out and put back.
+
+| bug | the loop | the fix | without; with | test |
+| --- | --- | --- | --- | --- |
+| 17.60 | A command dialled 256 nodes at once. Its own handshakes made them seem slow, so it dialled six lookouts for each, and the calls' time ran out | One dial for every four turns of its loop, and a call's time starts after that. It asks the nearest lookout that answers | 1 of 150 hosts found up; all | `FleetSize.ACommandThatIsSlowToShakeHandsFindsEveryHostUp` |
+| 17.61 | A call that timed out dropped its connection | While the other machine takes the packets, the connection is kept for 8 s, and treated as if it were being dialled | 2,657 dials by 40 hosts in 20 s, for ever; about 140 | `HandshakeStorm.DiesDown` |
+| 17.64 | A call to etcd that took 400 ms had every member dialled | No limit is less than four times the slowest recent answer. A member that is heard on another line is not checked | 3,409 dials and 29.7 s; 706 and 24.7 s | `SlowEtcd.LateAnswersBuyNoHandshakes` |
+| 17.64 | Followers gave up on a primary that was only waiting for etcd, and then handed the database back | After a restart or a creation they give it 10 s, if they can reach it and no client waits | 134 elections for 100 databases; 100 | `ManyDatabasesTest.ARestartElectsEachOnceThoughEtcdIsSlow` |
+| 17.63 | Not a loop: `host list` counted the hosts in the cluster's file, and `db create` only those that had registered | It waits up to 10 s while too few have | refused; created | `FirstStart.CreatingWaitsForHostsToRegister` |
+
+While etcd is slow, a host also adds a further sender only for 64 more waiting operations. A prototype of that saved a quarter of the requests. It has no test of its own. 17.62 had been fixed as [21.50](bugs/21.50-a-creation-looked-like-a-loss.md).
+
+**The cost.** While etcd is slow, a frozen member is given up after as much as 8 s. Five quick answers, or 10 s with none, bring that back to under a second.
+After a restart, an idle database whose preferred primary has lost etcd waits 10 s.
+
+## Options that lost
+
+| option | why not |
+| --- | --- |
+| Ask lookouts only if the TCP connection has not opened | A frozen host's kernel opens it, so `status` would wait 2 s for each |
+| 16 calls at once | Right for one speed of machine, and a silent zone would take seconds. Pacing by turns follows the machine |
+| Keep every silent connection for 8 s | One that died without a word would cost 8 s, where it costs one call. Its lost packets tell the two apart |
+| Go on sending over a silent connection | Calls would have an unknown outcome where they were surely not made, and would pile up on a slow peer. So it is sent only a message that every node refuses at once |
+| Stretch the verdict on a member by the answers to its checks | Everyone checks at once, so those are slow for their handshakes: 1.85 s to give up on a frozen member. The limit is now fixed as the checks begin |
+| Remember a slow answer at its full length | After a busy spell a frozen member took 1.7 s. It now counts as 2 s at most |
+| Repeat a failed read of the host's start, and keep the epoch | Followers count such a host as leading, so one that has lost etcd would keep them waiting |
+
+## What a restart needs
+
+With 24,000 databases on 12 hosts of one machine, a restart took 4.1 s, with one swap and 1.1 ms of etcd's processor time for each.
+
+[At 1,200 hosts](where-the-time-goes.md), `status` is now right. A restart with no clients asks etcd 3.4 times for each database, where it asked 9.3, and ends 23 s after etcd answers.
+
+## What is left
+
+**17.61 is not ended.** With 30,000 connections retrying, that fleet fell into a storm and stayed there. These still dial more when things are slow. Which of them kept it going is not known.
+
+| | |
+| --- | --- |
+| A link that is silent for a second is closed, and dialled again | That is how a failover is noticed, and the sessions on it end with it. With half of the time in stalls of 1.5 s, 150 simulated hosts still made 3,347 dials in 20 s. To keep the connection, both ends must agree that the sessions have ended |
+| A login whose lookup takes a second asks the controller, and after 0.5 s searches the fleet | That is 19 scouts, and each dials 63 hosts. The controller can't shake hands with 1,200 hosts in that time. It fits the 11 to 17 dials for each tenant (27.32) |
+| A call that times out while packets are being lost still drops its connection | Overloaded tunnels lose packets. The simulation's connections lose none when they are slow |
+
+Two costs still grow with the square of the fleet. Neither is a small change.
+
+- **A first start's watches.** Every node follows every node's record. At 1,200 hosts the start took 26 s, once.
+- **A host whose folders have changed lists the whole catalog.** A record names its former holders too, and is not filed under them. Listing only a host's own records would miss those, and purges would then claim too much.
