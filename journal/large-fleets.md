@@ -13,12 +13,14 @@ Each figure is from the named test, with only that fix taken out and put back.
 | 17.61 | A call that timed out dropped its connection | While the other machine takes the packets, the connection is kept for 8 s, and treated as if it were being dialled | 2,657 dials by 40 hosts in 20 s, for ever; about 140 | `HandshakeStorm.DiesDown` |
 | 17.64 | A call to etcd that took 400 ms had every member dialled | No limit is less than four times the slowest recent answer. A member that is heard on another line is not checked | 3,409 dials and 29.7 s; 706 and 24.7 s | `SlowEtcd.LateAnswersBuyNoHandshakes` |
 | 17.64 | Followers gave up on a primary that was only waiting for etcd, and then handed the database back | After a restart or a creation they give it 10 s, if they can reach it and no client waits | 134 elections for 100 databases; 100 | `ManyDatabasesTest.ARestartElectsEachOnceThoughEtcdIsSlow` |
+| 27.32 | A lookup that etcd was late with made its host search the fleet, which calls every host. A late answer to a refresh was dropped, so etcd could even be given up for lost | No search for 10 s after a late answer, and a refresh takes its late answer | 12,429 connections for 196 logins; none | `InAFleetOf1500.NobodySearchesWhileTheCatalogIsOnlySlow` |
 | 17.63 | Not a loop: `host list` counted the hosts in the cluster's file, and `db create` only those that had registered | It waits up to 10 s while too few have | refused; created | `FirstStart.CreatingWaitsForHostsToRegister` |
 
+The fix of 27.32 came after [the run at size](where-the-time-goes.md), and has not been tried there.
 While etcd is slow, a host also adds a further sender only for 64 more waiting operations. A prototype of that saved a quarter of the requests. It has no test of its own. 17.62 had been fixed as [21.50](bugs/21.50-a-creation-looked-like-a-loss.md).
 
 **The cost.** While etcd is slow, a frozen member is given up after as much as 8 s. Five quick answers, or 10 s with none, bring that back to under a second.
-After a restart, an idle database whose preferred primary has lost etcd waits 10 s.
+After a restart, an idle database whose preferred primary has lost etcd waits 10 s. If a slow etcd is lost together with the controller, first logins can be refused for 10 s.
 
 ## Options that lost
 
@@ -45,7 +47,7 @@ With 24,000 databases on 12 hosts of one machine, a restart took 4.1 s, with one
 | | |
 | --- | --- |
 | A link that is silent for a second is closed, and dialled again | That is how a failover is noticed, and the sessions on it end with it. With half of the time in stalls of 1.5 s, 150 simulated hosts still made 3,347 dials in 20 s. To keep the connection, both ends must agree that the sessions have ended |
-| A login whose lookup takes a second asks the controller, and after 0.5 s searches the fleet | That is 19 scouts, and each dials 63 hosts. The controller can't shake hands with 1,200 hosts in that time. It fits the 11 to 17 dials for each tenant (27.32) |
+| A lookup that takes 1.5 s searches the fleet, if the controller is slow too (27.32) | That is 19 scouts, and each calls 63 hosts. It fits the 11 to 17 dials for each tenant. It now stops at a host's first late answer from etcd. Until then, slow can't be told from lost |
 | A call that times out while packets are being lost still drops its connection | Overloaded tunnels lose packets. The simulation's connections lose none when they are slow |
 
 Two costs still grow with the square of the fleet. Neither is a small change.

@@ -105,7 +105,7 @@ Asking hosts for their metrics makes each read etcd every 5 s, which is about 0.
 After a minute 10,000 to 15,000 of the 72,000 replicas still had no primary, and that never fell: each second brought about 300 elections and 500 evictions. The servers sent 70,000 packets again each second.
 The clients were told to stop after 165 s, and then kept trying to read their keys back. Without any, a restart took 74 dials for each host. The metric does not say who dialled. [Three suspects are known](large-fleets.md#what-is-left).
 
-**2. A login is dear (27.32).** Visiting each tenant once took 230 to 340 dials for each host, or 11 to 17 for each tenant, even with no fault. A visit logs in twice: at any host, and then at the primary.
+**2. A login is dear (27.32).** Visiting each tenant once took 230 to 340 dials for each host, or 11 to 17 for each tenant, even with no fault. A visit logs in twice: at any host, and then at the primary. The likely cause [has since been narrowed](large-fleets.md#what-changed), which was shown only in the simulation.
 
 **3. Etcd's members start one after the other (27.30).** One used 1.4 cores for 18 s, and only then did the next, for 15 s. Nothing answered until both had. They wait in turn [since 23.60](../src/cli/serve/etcd_start_rule.h), so the time that each takes to open its data is added up.
 In the first restart this took about 20 s. Why a member takes so long was not traced. Its log is the guess: up to 10,000 batches of swaps since its snapshot.

@@ -85,6 +85,22 @@ TEST_F(InAFleetOf1500, AFirstLoginOutlivesScoutsThatAreDeadOrSilent) {
   ExpectLogins(left, replication::kRequestLimit);
 }
 
+// Bug 27.32. Each search calls every host, so if every host made one the fleet would drown.
+TEST_F(InAFleetOf1500, NobodySearchesWhileTheCatalogIsOnlySlow) {
+  LoseCatalogAndController();
+  world.consensus().SetDown(false);
+  std::vector<std::size_t> others;
+  for (std::size_t host = kController + 1; host < hosts; ++host) {
+    cluster.machine(host).consensus().conditions().latency = {300ms, 340ms};
+    others.push_back(host);
+  }
+  ExpectLogins(others, 2500ms);
+  std::size_t dialled = 0;
+  for (const std::size_t host : others) dialled += Dialled(host);
+  RecordProperty("dialled", std::to_string(dialled));
+  EXPECT_LT(dialled, 2 * others.size());
+}
+
 class InASmallCluster : public WithoutCatalog {
  protected:
   InASmallCluster() : WithoutCatalog(5) {}
