@@ -40,7 +40,7 @@ Each test was seen to fail with its fix taken out, unless the row says otherwise
 | 2 | 20.12, 21.61 | Accepting a loss overruled a child partition without noting it, so a rebuild could undo that | `MissedSplitTest.ARebuildDoesNotPutBack...`, `TheHostsThatMayStillServe...` |
 | 3 | 20.19, 22.111 | A restore or a clone of partitions chose its password once. A rewind now refuses if the password has changed, and an import inherits none | `PartitionCrossing.ARestoreTakes...`, `SoDoesAClone` |
 | 4 | 22.115, 21.53, 21.91 | A change of password reached only the first partition's primary | `PartitionCrossing.AnOldPasswordEndsInEach...` |
-| 5 | 22.22, 22.82 | Purges missed partitioned namesakes, and the archive's figure did not allow for the clock's leaps. The whole's figure is now the least of its partitions' proved ones, and so is its last proof | `Namesakes.EachPartitionNamesThem...`, `PartitionCrossing.TheWholesFigureIsUnknown...`, not tried without their fixes. The archive's leaps have none |
+| 5 | 22.22, 22.82 | Purges missed partitioned namesakes, and the archive's figure did not allow for the clock's leaps. The whole's figure is now the least of its partitions' proved ones, and so is its last proof | `Namesakes.EachPartitionNamesThem...`, `PartitionCrossing.TheWholesFigureIsUnknown...`, not tried without their fixes. `AccountTest.TheArchivesFigureAllowsForTheClocksLeaps` |
 | 6 | 11.100, 20.5 | Blocked clients saw a patch in place of its result, and were not woken by a cession or a short block | `Precedence.ABlockInAPushsPipeline...`, `NorDoesASearch...`, `ExpiredPush.OneThatWasLoggedAsAPatch...`, not tried without their fixes |
 | 7 | 21.21, 21.25 | A patch, or a hash with expiring fields, lost whose its expiry was | `FamilyTtlOwner.AHashWith...`. `SoDoesOneThatIsLoggedAsAPatch` passes without its fix too |
 | 8 | 20.15, 21.24, 23.1 | Fences and kept results went by the tenant's id, not the partition's. The rule for [late writes](late-writes.md) did not see the keys in a short block, and watched for a client's end once, though it has a write at each partition | `PartitionCrossing.APopIsAnswered...`, `AClosedClientsWrite...`, `DepartedClients.NorDoesOneInABlock...`, not tried without their fixes |
@@ -91,9 +91,9 @@ Each test was seen to fail with its fix taken out, unless the row says otherwise
 
 | state | bugs |
 | --- | --- |
-| fixed; `bugs/` has their pages | 25.10 to 25.17, 25.19 to 25.25, 25.38 to 25.40 |
-| fixed in part | 25.18 (the rest is 26.130), 25.26, 25.35, 25.41, 25.42 |
-| open | 17.60, 17.120, 25.32 to 25.34, 25.36, 25.37, 25.43, and the costs of large fleets and overloads |
+| fixed; `bugs/` has their pages | 17.120, 25.10 to 25.17, 25.19 to 25.26, 25.32 to 25.43 |
+| fixed in part | 25.18 (the rest is 26.130) |
+| open | 17.60, and the costs of large fleets and overloads |
 
 The README's [known issues](../README.md#known-issues) have a row for each that is left. None of those rows has an expected failure yet.
 
@@ -110,7 +110,6 @@ These failures are open:
 
 | what fails | what is known |
 | --- | --- |
-| `PartitionCrossing.TracesInFiles...` | It takes 23 writes against a bound of 22. The cause was not found, and the bound stays |
 | `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup` | It is an expected failure that no longer fails. So 14.5 may be fixed |
 | `ScheduleTest.InEverySlice`, `ATemplatesTenant...` | They ran past a limit of 400 s at a load of 120, and were not run again |
 | `PartitionCrossing.AClosedClientsPops...`, which was removed | Its second pop was logged before the client closed, so it showed nothing. Why that pop did not wait for the clocks, as the first partition's did, is unknown. So nothing tests a closed client with writes at two partitions at once |
@@ -125,9 +124,8 @@ Its page of known issues went into the README's. Its changelog for 0.4 lost to t
 ## What is left
 
 - **Build it, run every test, and mend the failures above.** The merge, the archive's fixes and those of imports were made side by side, and have never been built together.
-- **Try the tests of rows 5, 6 and 8 without their fixes,** and write one for the archive's leaps. Have a second reader see the changed tests.
-- **The open bugs above.** 17.60 and 25.26 are wrong answers.
-- Whether a restore or a clone keeps a database's own number of replicas has not been looked at. A rewind and a site's restore do.
+- **Try the tests of rows 5, 6 and 8 without their fixes,** and have a second reader see the changed tests.
+- **The open bugs above.** 17.60 is a wrong answer.
 - The growth work cures 14.4 and 13.7, but `tests/known_issues/test_slowness.py` and the README still have them as open. Run those two tests, and then make them ordinary.
 - A blocked try's time is left out of the latency figures and the slow log, since it may stay at its primary.
 - **Format 6 has no stored samples,** and `test_upgrade.py` has yet to run with this merge.

@@ -63,9 +63,7 @@ The others take only the whole. `Cluster::Find` gives just the first partition, 
 Each record has the whole's limits, and its settings have its share, so the engine and the router enforce them as before. With even shares, a tenant
 that has one hash tag and five partitions could use a fifth of its bytes. So the controller moves the shares after each round of usage reports:
 each partition gets what it uses, and what is free goes half evenly and half to where the data is. In the test, one slot then takes 90% to 125% of the limit.
-Rounds are 5 s apart in a small fleet, and up to 10 min in a large one. Until then, a partition may refuse while the whole has room.
-
-`--max-ops` is divided by slots, and stays so. It should follow the load once the controller measures that.
+Rounds are 5 s apart in a small fleet, and up to 10 min in a large one. That was too slow, and `--max-ops` stayed divided by slots. So a partition now [asks for more](bugs/25.32-limits-divided-by-slots.md) before it refuses.
 
 ### Placement
 

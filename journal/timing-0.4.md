@@ -47,4 +47,4 @@ The guess that unfinished purges explain the idle CPU was wrong: the last run wa
 ## A first look at 17.120
 
 The guess was that 24 equal tenants raise each other's share of the memory for unflushed writes. Capping that share changed nothing: in the 1 GiB group the host held 605 MB before and 486 MB after, each with under 80 MB of log entries.
-Neither run was killed, on a busy machine. Most fresh pages were touched by the threads that build blocks, in `PatchBuilder::Append`, so the output of many flushes at once is the next suspect.
+Neither run was killed, on a busy machine. Most fresh pages were touched by the threads that build blocks, in `PatchBuilder::Append`, so the output of many flushes at once was the next suspect. [That was wrong too](bugs/17.120-huge-pages-that-were-mostly-empty.md).

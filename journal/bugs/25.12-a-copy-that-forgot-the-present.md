@@ -14,7 +14,7 @@
 
 - Every copy is asked to purge through the last request that its source had, or any database that has replaced the source. That includes a request from *after* the moment, which also covered what was deleted before it.
 - The copy of a rewind also purges what is past its deadline, and erases its own earlier snapshots. It takes the name only once it has a clean one. Its archive's lateness has no interval of grace.
-- A rewind or a site's restore keeps the number of replicas. A new site with too few hosts gives as many as it can, and says so.
+- Every copy keeps the number of replicas, a clone too (`ReplicasOfACopy.*`). With too few hosts it gets as many as it can, and a new site says so. A backup's folder does not hold that number, so another cluster gives its default.
 
 **What lost.** Taking the request from the moment's last segment, and no more. That misses a purge that came later. It is all that a site's restore has, and there the moment is the newest.
 Rewriting all of a rewound copy: it costs the whole database, where the overdue slices are usually a small share.

@@ -4,6 +4,8 @@
 
 **The fix.** An import from a server is known by the server's address, as one with `--follow` was. A repeat uploads a new snapshot. If the first run's had arrived after all, and its data differs, the repeat says that the name is taken: it never passes off an older moment as its own.
 
-**What remains.** With `--partitions` the repeat is still refused, since some partitions may have the first snapshot. Drop the database first. So too if the source will not say how many numbers it has, and has since used one that the database lacks.
+With `--partitions`, some may have the first snapshot already. Nobody can log in before all have their data, so a repeat drops the unfinished database and begins again, as a clone does.
 
-**The test.** `LiveImport.OneMomentThatWasCutOffBeforeItsUploadCanBeTakenAgain`.
+**What remains.** Without partitions, a repeat is refused if the source will not say how many numbers it has, and has since used one that the database lacks. Drop the database then.
+
+**The tests.** `LiveImport.OneMomentThatWasCutOffBeforeItsUploadCanBeTakenAgain` and `SoCanOneWithPartitions...`.

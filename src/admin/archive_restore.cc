@@ -112,15 +112,26 @@ Task<Result<std::optional<Routes>>> ChosenEarlier(Cluster& cluster, const archiv
   co_return *std::move(earlier);
 }
 
-}  // namespace
-
-Task<Result<archive::Vault>> OpenOwnArchive(Cluster& cluster, archive::OpenStore open_store) {
-  NEAP_CO_LET(const catalog::Archive settings, RequireArchive(cluster.directory().settings()));
+Task<Result<archive::Vault>> OpenVault(Cluster& cluster, const archive::OpenStore& open_store,
+                                       const catalog::Archive& settings) {
   NEAP_CO_LET(auto store, open_store(settings.store));
   archive::Vault vault(cluster.runtime(), std::move(store), settings);
   vault.set_patience(cluster.patience());
   NEAP_CO_TRY(co_await vault.CheckLabel());
   co_return vault;
+}
+
+}  // namespace
+
+Task<Result<archive::Vault>> OpenOwnArchive(Cluster& cluster, archive::OpenStore open_store) {
+  NEAP_CO_LET(catalog::Archive settings, RequireArchive(cluster.directory().settings()));
+  Result<archive::Vault> vault = co_await OpenVault(cluster, open_store, settings);
+  if (vault || vault.error().kind != ErrorKind::kInvalid || settings.store.key_id.empty())
+    co_return vault;
+  // The cluster's credentials may have expired, or been revoked. The operator may have others.
+  settings.store = {settings.store.url, settings.store.endpoint, settings.store.region};
+  Result<archive::Vault> second = co_await OpenVault(cluster, open_store, settings);
+  co_return second ? std::move(second) : std::move(vault);
 }
 
 Task<Result<std::vector<Database>>> BearersSince(Cluster& cluster, Database latest,

@@ -236,6 +236,7 @@ class Restoration {
     NEAP_CO_LET(draft_.passwords, co_await Today());
     if (backup_.model) DraftHeir(draft_, *backup_.model);
     NEAP_CO_LET(original_, co_await RecordOf(cluster_, backup_.owner));
+    if (original_ && !backup_.model) KeepReplicas(cluster_, draft_, *original_);
     if (original_ && original_->dropped && draft_.name == first().name && !backup_.source)
       draft_.id = MakeHeirId(backup_.index, cluster_.runtime().random());
     NEAP_CO_TRY(co_await AskAboutOldExpiries());

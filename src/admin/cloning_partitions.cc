@@ -4,7 +4,6 @@
 #include "admin/copying_partitions.h"
 #include "admin/creating_partitions.h"
 #include "admin/waiting.h"
-#include "control/partition_keeper.h"
 #include "host/copies/barrier.h"
 
 namespace neap::admin {
@@ -36,7 +35,8 @@ class Cloning {
 
   Task<Result<Created>> Run() {
     Database draft = request_.draft;
-    NEAP_CO_LET(std::optional<Database> finished, co_await ClearName(draft.name));
+    NEAP_CO_LET(std::optional<Database> finished,
+                co_await DropUnfinishedCopy(cluster_, draft.name, request_.tag));
     if (finished) co_return Created{.record = *std::move(finished), .existed = true};
     NEAP_CO_LET(ExportedPartitions moment, co_await cluster_.Persevere([&] {
       return ExportPartitions(cluster_, request_.source);
@@ -53,24 +53,6 @@ class Cloning {
   }
 
  private:
-  // Drops an unfinished copy of the source that has the name, or returns a finished one.
-  Task<Result<std::optional<Database>>> ClearName(std::string name) {
-    NEAP_CO_LET(const std::optional<Database> found,
-                co_await FindCopy(cluster_, std::move(name), request_.tag));
-    if (!found) co_return std::nullopt;
-    // In one swap, since the run that began it may be about to finish it.
-    const auto drop = [&](Database& record) -> Result<> {
-      // One that was begun before the source was split has no partitions.
-      if (record.partitioning ? !record.partitioning->created : record.config.in_sync.empty())
-        control::MarkDropped(record, cluster_.runtime().WallTime());
-      return {};
-    };
-    NEAP_CO_LET(Database existing, co_await cluster_.Update(found->id, drop));
-    NEAP_CO_TRY(co_await Spread(cluster_, existing));
-    if (existing.dropped) co_return std::nullopt;
-    co_return existing;
-  }
-
   Task<Result<>> Fill(DbId copy, Exported& original) {
     if (request_.tag == TagOfClone(request_.source)) {
       NEAP_CO_TRY(co_await cluster_.Persevere([&] {

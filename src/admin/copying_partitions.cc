@@ -2,6 +2,7 @@
 
 #include "admin/creating_partitions.h"
 #include "admin/inheritance.h"
+#include "control/partition_keeper.h"
 
 namespace neap::admin {
 
@@ -16,6 +17,24 @@ Task<Result<std::optional<Database>>> FindCopy(Cluster& cluster, std::string nam
   NEAP_CO_LET(const auto noted,
               co_await cluster.Persevere([&] { return catalog.SourceOf(existing.id); }));
   if (noted != source) co_return Taken(name);
+  co_return existing;
+}
+
+Task<Result<std::optional<Database>>> DropUnfinishedCopy(Cluster& cluster, std::string name,
+                                                         std::uint64_t source) {
+  NEAP_CO_LET(const std::optional<Database> found,
+              co_await FindCopy(cluster, std::move(name), source));
+  if (!found) co_return std::nullopt;
+  // In one swap, since the run that began it may be about to finish it.
+  const auto drop = [&](Database& record) -> Result<> {
+    // One that was begun before the source was split has no partitions.
+    if (record.partitioning ? !record.partitioning->created : record.config.in_sync.empty())
+      control::MarkDropped(record, cluster.runtime().WallTime());
+    return {};
+  };
+  NEAP_CO_LET(Database existing, co_await cluster.Update(found->id, drop));
+  NEAP_CO_TRY(co_await Spread(cluster, existing));
+  if (existing.dropped) co_return std::nullopt;
   co_return existing;
 }
 

@@ -32,6 +32,11 @@ struct PartitionedCopy {
 Task<Result<std::optional<catalog::Database>>> FindCopy(Cluster& cluster, std::string name,
                                                         std::uint64_t source);
 
+// As FindCopy, but it drops an unfinished one, for a source whose moment can't be had again.
+Task<Result<std::optional<catalog::Database>>> DropUnfinishedCopy(Cluster& cluster,
+                                                                  std::string name,
+                                                                  std::uint64_t source);
+
 // It goes on with an unfinished copy only if `resume`, for which `source` must stand for one
 // moment. A copy that was finished earlier `existed`.
 Task<Result<Created>> CopyPartitions(Cluster& cluster, PartitionedCopy copy, bool resume);

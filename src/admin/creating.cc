@@ -8,6 +8,7 @@
 #include "admin/cloning_partitions.h"
 #include "admin/creating_partitions.h"
 #include "admin/exporting.h"
+#include "admin/inheritance.h"
 #include "admin/office_hours.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
@@ -290,6 +291,7 @@ Task<Result<Created>> CloneDatabase(Cluster& cluster, std::string source, std::s
                  .origin = catalog::Origin{original.id},
                  .templates = original.templates,
                  .archiving = {original.archiving.state}};
+  KeepReplicas(cluster, draft, original);
   NEAP_CO_LET(const double band, co_await BandOfClone(cluster, original));
   if (original.partition)
     co_return co_await ClonePartitions(cluster, original.id, std::move(draft), band);

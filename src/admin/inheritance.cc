@@ -63,6 +63,17 @@ void DraftHeir(Database& draft, const Database& model) {
   draft.wanted = model.wanted;
 }
 
+std::size_t MostReplicas(const Cluster& cluster) {
+  return std::ranges::count_if(cluster.directory().nodes(), [](const auto& entry) {
+    return entry.second.role == catalog::Role::kHost && !entry.second.draining;
+  });
+}
+
+void KeepReplicas(const Cluster& cluster, Database& draft, const Database& original) {
+  draft.wanted = original.wanted;
+  draft.wanted.resize(std::min(draft.wanted.size(), MostReplicas(cluster)));
+}
+
 bool HasInherited(const Database& copy, const Database& original) {
   engine::Settings settings = WholeSettings(copy);
   settings.identity = original.settings.identity;

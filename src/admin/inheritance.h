@@ -11,6 +11,11 @@ namespace neap::admin {
 
 // Gives the draft of a copy what it keeps of `model`, apart from settings and passwords.
 void DraftHeir(catalog::Database& draft, const catalog::Database& model);
+// How many hosts could take a replica.
+[[nodiscard]] std::size_t MostReplicas(const Cluster& cluster);
+// Gives any copy as many replicas as its original, or else as many as there can be.
+void KeepReplicas(const Cluster& cluster, catalog::Database& draft,
+                  const catalog::Database& original);
 // Whether the copy has all that a tenant or an operator has chosen for the original.
 [[nodiscard]] bool HasInherited(const catalog::Database& copy, const catalog::Database& original);
 

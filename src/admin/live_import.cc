@@ -311,9 +311,9 @@ Task<Result<ServerImported>> ImportServer(Cluster& cluster, ImportRequest reques
   const Database* const existing = admitter.Existing(request.name);
   if (existing != nullptr) {
     const auto& live = existing->live_import;
-    // The partitions of one database must not come from two snapshots.
-    const bool resumable =
-        follow ? live && live->source == server : !live && existing->origin && !request.partitions;
+    const bool unfinished =
+        existing->partitioning ? !existing->partitioning->created : existing->origin.has_value();
+    const bool resumable = follow ? live && live->source == server : !live && unfinished;
     if (!resumable) co_return Taken(request.name);
   }
   request.server = server.address;
@@ -324,7 +324,12 @@ Task<Result<ServerImported>> ImportServer(Cluster& cluster, ImportRequest reques
   if (setup.databases) request.least_families = *setup.databases;
 
   ServerImported done{.backlog_bytes = info.backlog_bytes, .warnings = WarningsOf(info, setup)};
-  if (existing != nullptr && !existing->origin) {
+  if (follow && info.needs_replicas) {
+    done.warnings.emplace_back(
+        "The source's min-replicas-to-write counts this import as a replica. Raise it by one until "
+        "--finish.");
+  }
+  if (existing != nullptr && follow && !existing->origin) {
     done.record = *existing;
   } else {
     NEAP_CO_LET(done.copied,

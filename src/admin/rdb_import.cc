@@ -104,7 +104,12 @@ Task<Result<Created>> CreatePartitions(Cluster& cluster, const ImportRequest& re
                                        catalog::Database draft, const Converted& converted,
                                        Instant now) {
   const auto count = static_cast<std::uint32_t>(converted.manifests.size());
-  const std::uint64_t source = Checksum(Encode(draft.settings) + Encode(count), converted.checksum);
+  // The partitions must not come from two of a server's snapshots, so a repeat begins anew.
+  const bool fetched = !request.server.empty();
+  const std::uint64_t source =
+      fetched ? Checksum(request.server)
+              : Checksum(Encode(draft.settings) + Encode(count), converted.checksum);
+  if (fetched) NEAP_CO_TRY(co_await DropUnfinishedCopy(cluster, draft.name, source));
   PartitionedCopy copy{std::move(draft), source, catalog::EvenPartitioning(count)};
   copy.partitioning.automatic = request.automatic;
   if (request.partition_bytes) copy.partitioning.partition_bytes = *request.partition_bytes;
@@ -114,7 +119,7 @@ Task<Result<Created>> CreatePartitions(Cluster& cluster, const ImportRequest& re
     return Upload(cluster, converted, now, number, id);
   };
   copy.fills_at_once = kUploadsAtOnce;
-  co_return co_await CopyPartitions(cluster, std::move(copy), /*resume=*/true);
+  co_return co_await CopyPartitions(cluster, std::move(copy), /*resume=*/!fetched);
 }
 
 Task<Result<Created>> Create(Cluster& cluster, catalog::Database draft, const Converted& converted,

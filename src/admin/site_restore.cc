@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/admitter.h"
+#include "admin/inheritance.h"
 #include "admin/upgrade.h"
 #include "archive/inventory.h"
 #include "host/reports/usage_archive.h"
@@ -81,18 +82,12 @@ Task<Result<Vault>> FindArchive(Cluster& cluster, std::shared_ptr<io::ObjectStor
 }
 
 // The new site may be smaller than the old.
-std::size_t MostReplicas(const Cluster& cluster) {
-  return std::ranges::count_if(cluster.directory().nodes(), [](const auto& entry) {
-    return entry.second.role == catalog::Role::kHost && !entry.second.draining;
-  });
-}
-
 Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std::string& name,
                                  const archive::Bearer& found, const std::string& place,
                                  bool& existed) {
   NEAP_CO_LET(Database model, found.record);
   model.archiving = {};
-  model.wanted.resize(std::min(model.wanted.size(), MostReplicas(cluster)));
+  KeepReplicas(cluster, model, model);
   if (found.excluded) model.archiving.state.off_since = cluster.runtime().WallTime();
   if (found.left) {
     NEAP_CO_LET(const Password untold, MakePassword({}, cluster.runtime().random()));

@@ -61,19 +61,23 @@ Task<Result<>> CheckRoom(Cluster& cluster, const Partitions& partitions, std::si
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     // One that is away takes no part, and catches up later like any other.
     const control::Usage usage = usages[i].value_or(control::Usage{});
-    std::uint64_t spare = usage.nearly_full ? 0 : usage.capacity_bytes.value_or(UINT64_MAX);
+    std::uint64_t spare = usage.capacity_bytes.value_or(UINT64_MAX);
     std::uint64_t needed = 0;
     for (const control::ReplicaUsage& replica : usage.replicas) {
       spare -= std::min(spare, replica.bytes);
       const std::uint64_t own = replica.bytes - std::min(replica.bytes, replica.foreign_bytes);
       if (pieces.contains(replica.id)) needed += own - (own / pieces[replica.id]);
     }
-    if (needed <= spare && !usage.nearly_full) continue;
-    co_return Fail(ErrorKind::kInvalid,
-                   "there is no room to split '{}' into {}: {} would need {} more while the pieces "
-                   "are rewritten, and has {} to spare. Move some of its databases away first",
-                   partitions.front().name, wanted, hosts[i], FormatSize(needed),
-                   FormatSize(spare));
+    if (needed < spare) continue;
+    const std::string lack =
+        spare == 0
+            ? "has no space to spare"
+            : fmt::format("would need {} more while the pieces are rewritten, and has {} to spare",
+                          FormatSize(needed), FormatSize(spare));
+    co_return Fail(
+        ErrorKind::kInvalid,
+        "there is no room to split '{}' into {}: {} {}. Move some of its databases away first",
+        partitions.front().name, wanted, hosts[i], lack);
   }
   co_return {};
 }

@@ -13,11 +13,18 @@ namespace neap {
 namespace {
 
 constexpr std::size_t kMostSpares = 16;
+// A page is resident as a whole, however little of it is wanted. Each job has a few reads under
+// way, so past this many pages only a buffer that nearly fills one gets one.
+constexpr std::size_t kMostWasteful = 32;
 
 class HugePages {
  public:
-  char* Take() {
+  // Null if a buffer of that size is not worth one.
+  char* Take(std::size_t size_bytes) {
+    if (size_bytes <= kHugePageBytes / 4 || size_bytes > kHugePageBytes) return nullptr;
     std::unique_lock lock(mutex_);
+    if (taken_ >= kMostWasteful && size_bytes < kHugePageBytes / 4 * 3) return nullptr;
+    ++taken_;
     if (spares_.empty()) {
       lock.unlock();
       return Map();
@@ -30,6 +37,7 @@ class HugePages {
 
   void Return(char* page) {
     std::unique_lock lock(mutex_);
+    --taken_;
     if (spares_.size() < kMostSpares) return spares_.push_back(page);
     lock.unlock();
     munmap(page, kHugePageBytes);
@@ -61,6 +69,7 @@ class HugePages {
 
   std::mutex mutex_;
   std::vector<char*> spares_;
+  std::size_t taken_ = 0;
   std::size_t unused_ = 0;  // So many at the front have lain there since the last release.
 };
 
@@ -73,9 +82,8 @@ HugePages& Pool() {
 }  // namespace
 
 std::shared_ptr<char> AllocatePages(std::size_t size_bytes) {
-  if (size_bytes > kHugePageBytes / 4 && size_bytes <= kHugePageBytes) {
-    return {Pool().Take(), [](char* page) { Pool().Return(page); }};
-  }
+  if (char* const huge = Pool().Take(size_bytes))
+    return {huge, [](char* page) { Pool().Return(page); }};
   auto block = std::make_shared_for_overwrite<char[]>(size_bytes + kPageBytes);  // NOLINT(*-arrays)
   char* const start = block.get() + (-reinterpret_cast<std::uintptr_t>(block.get()) % kPageBytes);
   return {std::move(block), start};

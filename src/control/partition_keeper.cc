@@ -101,26 +101,14 @@ Task<> PartitionKeeper::ShareQuota(DbId first) {
   const std::map<DbId, Seen>& partitions = live_.at(first);
   const Seen whole = partitions.contains(first) ? partitions.at(first) : Seen{};
   if (whole.limit_bytes == 0 || whole.partitions != partitions.size() || !Aligned(first)) co_return;
-  std::vector<DbId> ids;
   std::vector<QuotaUse> uses;
   for (const auto& [id, seen] : partitions) {
     const auto measured = map_.databases().find(id);
     if (measured == map_.databases().end() || measured->second.reports == 0) co_return;
-    ids.push_back(id);
-    uses.push_back({measured->second.own_bytes(), seen.share_bytes});
+    uses.push_back({measured->second.own_bytes(), seen.share_bytes, id});
   }
-  const std::vector<std::uint64_t> shares =
-      BetterShares(whole.limit_bytes, uses).value_or(std::vector<std::uint64_t>{});
-  const auto give = [&](std::size_t i) -> Task<Result<>> {
-    NEAP_CO_TRY(co_await catalog_.Update(ids[i], [&](Database& record) -> Result<> {
-      if (!record.dropped && EditionOf(record) == whole.edition)
-        record.settings.max_bytes = shares[i];
-      return {};
-    }));
-    co_return {};
-  };
   // The next round puts right what this one leaves undone.
-  std::ignore = co_await ForEach(shares.size(), catalog::kPartitionsAtOnce, give);
+  std::ignore = co_await ReviseShares(catalog_, whole.limit_bytes, whole.edition, uses);
 }
 
 }  // namespace neap::control

@@ -5,19 +5,21 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
-#include <vector>
+
+#include "catalog/catalog.h"
 
 namespace neap::control {
 
 struct QuotaUse {
   std::uint64_t used_bytes = 0;
   std::uint64_t share_bytes = 0;
+  DbId partition{};
 };
 
-// New shares in the same order, which add up to the limit. Absent while the present ones will do.
-[[nodiscard]] std::optional<std::vector<std::uint64_t>> BetterShares(
-    std::uint64_t limit_bytes, std::span<const QuotaUse> partitions);
+// Gives them new shares, in their records too, unless the present ones will do. Those add up to the
+// limit, which must be that of this edition of their settings.
+Task<Result<>> ReviseShares(catalog::Catalog& catalog, std::uint64_t limit_bytes,
+                            std::uint64_t edition, std::span<QuotaUse> partitions);
 
 }  // namespace neap::control

@@ -265,8 +265,8 @@ bool Splitter::HasRoom(DbId partition) const {
   return placed != map_.databases().end() &&
          std::ranges::all_of(placed->second.wanted, [&](HostIndex index) {
            const FleetMap::Host& host = map_.hosts()[index];
-           return !host.up || (!host.nearly_full && host.bytes + (placed->second.own_bytes() / 2) <=
-                                                        host.capacity_bytes.value_or(UINT64_MAX));
+           return !host.up || host.bytes + (placed->second.own_bytes() / 2) <
+                                  host.capacity_bytes.value_or(UINT64_MAX);
          });
 }
 

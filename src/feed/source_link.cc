@@ -231,7 +231,8 @@ Task<Result<SourceInfo>> SourceLink::Describe() {
       .offset = ParseCount(FieldOf(info, "master_repl_offset")).value_or(UINT64_MAX),
       .backlog_bytes = ParseCount(FieldOf(info, "repl_backlog_size")).value_or(0),
       .before_redis_7 = major && *major < 7,
-      .eviction_policy = std::string(evicts ? policy : "")};
+      .eviction_policy = std::string(evicts ? policy : ""),
+      .needs_replicas = !FieldOf(info, "min_slaves_good_slaves").empty()};
 }
 
 Task<Result<std::string>> SourceLink::AskToSync(std::string history, std::string offset) {

@@ -29,6 +29,7 @@ struct SourceInfo {
   std::uint64_t backlog_bytes = 0;
   bool before_redis_7 = false;
   std::string eviction_policy;  // Empty if it evicts nothing.
+  bool needs_replicas = false;  // It has min-replicas-to-write.
 };
 
 // What a snapshot does not hold. Each is absent if the server would not say.

@@ -20,6 +20,14 @@ archive::Lag ArchiveLag(const admin::Survey& survey) {
   return all;
 }
 
+std::optional<Finding> CheckCredentials(const catalog::Archive& archive) {
+  if (archive.store.session_token.empty()) return std::nullopt;
+  return Finding{Severity::kWarning, "archive",
+                 "The archive's credentials are temporary. Once they expire, nothing is archived "
+                 "or erased there.",
+                 "Run `neap archive set --to` with lasting ones, or with fresh ones before that."};
+}
+
 std::vector<Finding> CheckArchive(const admin::Survey& survey) {
   const archive::Lag lag = ArchiveLag(survey);
   const std::string why = lag.trouble.empty() ? "" : ": " + lag.trouble;
@@ -40,6 +48,10 @@ std::vector<Finding> CheckArchive(const admin::Survey& survey) {
     findings.push_back({Severity::kWarning, "archive",
                         fmt::format("The archive is in trouble{}.", why),
                         "Run `neap archive show`."});
+  }
+  if (survey.settings.archive) {
+    if (auto expiring = CheckCredentials(*survey.settings.archive))
+      findings.push_back(*std::move(expiring));
   }
   for (const admin::DatabaseView& view : survey.databases) {
     const catalog::Database& copy = view.record;

@@ -1,6 +1,7 @@
 // insight/archive.h: whether the archive keeps up, and erases on time.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "admin/survey.h"
@@ -10,6 +11,9 @@ namespace neap::insight {
 
 // Over the hosts that answered.
 [[nodiscard]] archive::Lag ArchiveLag(const admin::Survey& survey);
+
+// Of credentials that will expire.
+[[nodiscard]] std::optional<Finding> CheckCredentials(const catalog::Archive& archive);
 
 [[nodiscard]] std::vector<Finding> CheckArchive(const admin::Survey& survey);
 

@@ -1,8 +1,10 @@
 #include "os/ring.h"
 
 #include <liburing.h>
+#include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <system_error>
 #include <utility>
 
 #include "base/check.h"
@@ -57,15 +59,33 @@ void Ring::SubmitSoon() {
 }
 
 void Ring::Submit() {
+  if (refused()) return FailUntaken();
   for (; !waiting_.empty() && !free_.empty(); waiting_.pop_front(), free_.pop_back()) {
     const Read& read = started_[free_.back()] = std::move(waiting_.front());
     io_uring_sqe* const entry = io_uring_get_sqe(ring_.get());
     NEAP_CHECK(entry != nullptr);
     io_uring_prep_read(entry, read.descriptor, read.buffer.data(), read.buffer.size(), read.offset);
     io_uring_sqe_set_data64(entry, free_.back());
+    untaken_.push_back(free_.back());
   }
-  io_uring_submit(ring_.get());
-  if (io_uring_sq_ready(ring_.get()) > 0) submitting_.Set(kRetryDelay, [this] { Submit(); });
+  const int outcome = io_uring_submit(ring_.get());
+  while (untaken_.size() > io_uring_sq_ready(ring_.get())) untaken_.pop_front();
+  if (untaken_.empty()) return;
+  if (outcome >= 0 || outcome == -EAGAIN || outcome == -EBUSY || outcome == -EINTR ||
+      outcome == -ENOMEM) {
+    return submitting_.Set(kRetryDelay, [this] { Submit(); });
+  }
+  spdlog::warn("threads will do the reading, since io_uring is refused: {}",
+               std::system_category().message(-outcome));
+  refused_ = true;
+  FailUntaken();
+}
+
+// Their entries stay in the ring, but nothing submits those again.
+void Ring::FailUntaken() {
+  for (const std::size_t number : std::exchange(untaken_, {}))
+    waiting_.push_back(std::exchange(started_[number], {}));
+  for (const Read& read : std::exchange(waiting_, {})) read.done(-ECANCELED);
 }
 
 void Ring::Reap() {

@@ -37,16 +37,21 @@ class Ring {
 
   // The reads of one turn go to the kernel together, at its end.
   void Add(Read read);
+  // The kernel let it be set up, but has refused to take reads. Those fail, and so do later ones.
+  [[nodiscard]] bool refused() const { return refused_; }
 
  private:
   void SubmitSoon();
   void Submit();
+  void FailUntaken();
   void Reap();
 
   std::unique_ptr<io_uring> ring_;
   std::deque<Read> waiting_;
   std::vector<Read> started_;  // By the number that the kernel gives back.
   std::vector<std::size_t> free_;
+  std::deque<std::size_t> untaken_;  // Of those that have started, until the kernel has them.
+  bool refused_ = false;
   io::Timer submitting_;
   Watch watch_;
 };

@@ -73,7 +73,7 @@ Ring* Runtime::ring() {
     ring_ = Ring::Open(*this);
     open_ring_after_ = Now() + 1min;  // The process may only be out of descriptors.
   }
-  return ring_.get();
+  return ring_ && !ring_->refused() ? ring_.get() : nullptr;
 }
 
 void Runtime::Run(Task<> task) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "os/address.h"
+#include "os/client_identity.h"
 #include "os/credentials.h"
 
 namespace neap::os {
@@ -251,10 +252,11 @@ std::unique_ptr<Guard> Tls::MakeGuard(Side side, io::Audience audience) const {
       context_.get(), side, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, JudgingTime(ends()));
 }
 
-std::unique_ptr<Guard> MakeOutsideGuard(const std::string& host, const std::string& authorities) {
+std::unique_ptr<Guard> MakeOutsideGuard(const std::string& host, const std::string& pem) {
   const Owned<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
   NEAP_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  const std::string authorities = TakeClientIdentity(*context, pem);
   if (authorities.empty()) SSL_CTX_set_default_verify_paths(context.get());
   const Owned<BIO, BIO_free_all> text(BIO_new_mem_buf(authorities.c_str(), -1));
   while (X509* const read = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)) {

@@ -34,8 +34,8 @@ class Tls {
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 
-// For dialling a server that is no member: see io::Network::DialOutside. It shows no certificate.
+// For dialling a server that is no member: see io::Network::DialOutside.
 [[nodiscard]] std::unique_ptr<Guard> MakeOutsideGuard(const std::string& host,
-                                                      const std::string& authorities);
+                                                      const std::string& pem);
 
 }  // namespace neap::os

@@ -120,12 +120,19 @@ class Caller {
   ~Caller() = default;
 };
 
+struct ClusterHost {
+  NodeName name;
+  Address address;  // For clients.
+};
+
 // A partition's primary.
 struct Leader {
   NodeName host;
   Address address;  // For clients.
   bool here = false;
-  bool confirmed = false;  // It said so itself, a moment ago.
+  bool confirmed = false;              // It said so itself, a moment ago.
+  std::vector<ClusterHost> followers;  // Those that are in sync.
+  ClusterHost asked;                   // The host that gave this answer.
 };
 
 // One connection's way to its database.

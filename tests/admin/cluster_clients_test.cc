@@ -119,12 +119,40 @@ TEST_F(ClusterClientTest, AnOrdinaryDatabaseIsOneShard) {
   ASSERT_EQ(Create({.names = {"small"}, .password = "secret"}), "");
   const std::size_t leader = NumberOf(rig.Show("small").record.config.primary);
   host::Tenant tenant = Connect(leader, "small/cluster");
-  EXPECT_THAT(tenant.Do({"CLUSTER", "NODES"}).substr(40),
-              fmt::format(" host-{}:1@0 myself,master - 0 0 0 connected 0-16383\n", leader));
+  const std::string id = tenant.Do({"CLUSTER", "MYID"});
+  const Words lines = absl::StrSplit(tenant.Do({"CLUSTER", "NODES"}), '\n');
+  const auto replica = testing::EndsWith(fmt::format(":1@0 slave {} 0 0 0 connected", id));
+  EXPECT_THAT(
+      lines,
+      ElementsAre(fmt::format("{} host-{}:1@0 myself,master - 0 0 0 connected 0-16383", id, leader),
+                  replica, replica, ""));
   EXPECT_EQ(tenant.Do({"MSET", "a", "1", "b", "2"}), "OK");
   EXPECT_EQ(tenant.Do({"KEYS", "*"}), "[a b]");
   EXPECT_EQ(tenant.Do({"CLUSTER", "KEYSLOT", "{foo}bar"}), "12182");
   EXPECT_EQ(Connect((leader + 1) % Rig::kHosts, "small/cluster").Do({"GET", key}), Moved(leader));
+}
+
+// Bug 25.36.
+TEST_F(ClusterClientTest, TheFollowersOfALoneShardAreListed) {
+  ASSERT_EQ(Create({.names = {"small"}, .password = "secret"}), "");
+  const catalog::Config config = rig.Show("small").record.config;
+  host::Tenant tenant = Connect(NumberOf(config.primary), "small/cluster");
+  for (const char* view : {"SLOTS", "SHARDS"})
+    EXPECT_THAT(Items(tenant.Do({"CLUSTER", view})), testing::IsSupersetOf(config.in_sync));
+}
+
+// Bug 25.37.
+TEST_F(ClusterClientTest, EveryHostIsInItsOwnListOfNodesOnce) {
+  ASSERT_EQ(Create({.names = {"small"}, .password = "secret"}), "");
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    for (const char* user : {"small/cluster", "big/cluster"}) {
+      host::Tenant tenant = Connect(host, user);
+      const std::string own = fmt::format("{} host-{}:1@0 ", tenant.Do({"CLUSTER", "MYID"}), host);
+      const Words lines = absl::StrSplit(tenant.Do({"CLUSTER", "NODES"}), '\n');
+      EXPECT_THAT(lines, testing::Contains(StartsWith(own)).Times(1));
+      EXPECT_THAT(lines, testing::Contains(StartsWith(own + "myself,")));
+    }
+  }
 }
 
 TEST_F(ClusterClientTest, ShardChannelsAreApartFromTheOthers) {

@@ -278,6 +278,11 @@ TEST_F(PartitionCrossing, TracesInFilesThatASplitSharesMakeNoRoomUnderAQuota) {
   }
   EXPECT_GT(taken, 0);
   EXPECT_LE(taken, 22);
+  // Bug 27.10: nor is any of what was taken counted as traces.
+  for (const DatabaseView& view : rig.Must(SurveyPartitions(Operator(), "acme"))) {
+    if (!view.record.settings.first_slots.value().Contains(SlotOf("{tag}"))) continue;
+    EXPECT_GE(view.TotalBytes().value(), view.engine()->exempt_bytes + (taken * 4 * kKiB));
+  }
 }
 
 }  // namespace

@@ -150,8 +150,9 @@ TEST_F(PartitionsTest, OneSlotCanUseTheWholeQuotaAndNoMore) {
 
 TEST_F(PartitionsTest, ARefusalOfOperationsQuotesTheLimitOfTheWhole) {
   Change({.settings = {.max_operations_per_s = 50}});
-  ASSERT_EQ(Do(3, {"SET", KeyIn(3), std::string(kMiB, 'v')}), "OK");
-  EXPECT_THAT(Do(3, {"GET", KeyIn(3)}), HasSubstr("10, of the database's limit of 50 operations"));
+  for (int i = 0; i < 2; ++i)  // The first is on credit.
+    ASSERT_EQ(Do(3, {"SET", KeyIn(3), std::string(kMiB, 'v')}), "OK");
+  EXPECT_THAT(Do(3, {"GET", KeyIn(3)}), HasSubstr("50, of the database's limit of 50 operations"));
 }
 
 TEST_F(PartitionsTest, APurgeCoversEveryPartitionAndNamesAClone) {

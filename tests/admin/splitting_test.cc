@@ -6,6 +6,7 @@
 #include "admin/whole_view.h"
 #include "catalog/layout.h"
 #include "catalog/splits.h"
+#include "control/messages.h"
 #include "tests/admin/lost_catalog.h"
 
 namespace neap::admin {
@@ -108,6 +109,18 @@ TEST_F(SplittingTest, WhatCannotBeDoneChangesNothing) {
   Split(3);
   EXPECT_THAT(refusal({.count = 2}), HasSubstr("can't be joined"));
   EXPECT_EQ(Split(3).size(), 3);
+}
+
+// Bug 25.34.
+TEST_F(SplittingTest, ADiskThatIsNearlyFullHasRoomForASmallOne) {
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    sim::Disk::Conditions& disk = rig.machine(host).disk().conditions();
+    disk.strangers_bytes = disk.capacity_bytes / 100 * 97;
+  }
+  world.RunFor(30s);
+  ASSERT_TRUE(rig.Must(Operator().Call("host-0", control::GetUsage{})).nearly_full);
+  EXPECT_EQ(Split(2).size(), 2);
+  ExpectAllThere();
 }
 
 TEST_F(SplittingTest, ItCopiesNothingAndRewritesNothing) {

@@ -155,11 +155,31 @@ def test_an_unsuitable_source_gets_advice(shared_cluster, tmp_path, port, flags,
     assert "none" not in [one["name"] for one in shared_cluster.json("db", "list")]
 
 
+def self_signed(folder, name):
+    cert, key = folder / f"{name}.pem", folder / f"{name}.key"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj",
+                    f"/CN={name}", "-addext", "subjectAltName=IP:127.0.0.1", "-out", cert,
+                    "-keyout", key], check=True, capture_output=True)
+    return cert, key
+
+
+def test_a_source_that_wants_a_certificate_is_shown_one(shared_cluster, tmp_path, port):
+    (cert, key), (own, own_key) = self_signed(tmp_path, "old"), self_signed(tmp_path, "client")
+    with server(tmp_path, "--port", port, "--tls-port", port + 1, "--tls-cert-file", cert,
+                "--tls-key-file", key, "--tls-ca-cert-file", own):
+        command = ["db", "import", "mutual", "--password", PASSWORD, "--follow", "--cacert", cert,
+                   "--cluster", shared_cluster.file, "--from", f"rediss://127.0.0.1:{port + 1}"]
+        assert f"127.0.0.1:{port + 1}" in refusal(*command)
+        assert "of that key" in refusal(*command, "--cert", own, "--key", key)
+        assert "must be PEM" in refusal(*command, "--cert", own)
+        neap(*command, "--cert", own, "--key", own_key)
+        redis.Redis("127.0.0.1", port).set("later", 1)
+        shared_cluster.run("db", "import", "mutual", "--finish")
+    assert shared_cluster.redis("mutual").incr("later") == 2
+
+
 def test_the_source_must_prove_its_name_and_be_a_primary(shared_cluster, tmp_path, port):
-    cluster, cert, key = shared_cluster, tmp_path / "cert.pem", tmp_path / "key.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=old",
-                    "-addext", "subjectAltName=IP:127.0.0.1", "-out", cert, "-keyout", key],
-                   check=True, capture_output=True)
+    cluster, (cert, key) = shared_cluster, self_signed(tmp_path, "old")
     with server(tmp_path, "--port", port, "--tls-port", port + 1, "--tls-cert-file", cert,
                 "--tls-key-file", key, "--tls-auth-clients", "no", "--requirepass", "a/b"):
         def command(login, host):
@@ -184,6 +204,21 @@ def test_the_source_must_prove_its_name_and_be_a_primary(shared_cluster, tmp_pat
 def follow(cluster, name, port):
     return cluster.neap("db", "import", name, "--password", PASSWORD, "--follow",
                         "--from", f"redis://127.0.0.1:{port}")
+
+
+def test_an_import_warns_that_min_replicas_to_write_counts_it(shared_cluster, tmp_path, port):
+    with server(tmp_path, "--port", port, "--min-replicas-to-write", 1):
+        assert "min-replicas-to-write" in follow(shared_cluster, "warned", port)
+        shared_cluster.run("db", "import", "warned", "--finish", "--accept-loss")
+
+
+@pytest.mark.xfail(reason="bug 26.130: Redis counts any replica", raises=AssertionError)
+def test_min_replicas_to_write_should_not_count_the_import(shared_cluster, tmp_path, port):
+    with server(tmp_path, "--port", port, "--min-replicas-to-write", 1):
+        follow(shared_cluster, "counted", port)
+        counted = redis.Redis("127.0.0.1", port).info()["min_slaves_good_slaves"]
+        shared_cluster.run("db", "import", "counted", "--finish", "--accept-loss")
+    assert counted == 0
 
 
 def test_wait_and_failover_at_the_source_pass_over_the_import(shared_cluster, tmp_path, port):

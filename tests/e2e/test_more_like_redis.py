@@ -116,11 +116,32 @@ def test_places_are_found_as_redis_finds_them(ours, redis_server, protocol):
     assert ours(*(search + "BYRADIUS 50 km").split())[1]
 
 
-def test_a_search_reaches_over_the_pole_and_to_the_edge_of_the_map(ours):
-    ours("GEOADD", "places", 180, 85.05112878, "corner", -180, 84, "beyond", 0, 60, "far")
+def test_a_search_reaches_over_the_pole_and_up_to_the_edge_of_the_map(ours):
+    ours("GEOADD", "places", 179.99999, 85.05112, "corner", -180, 84, "beyond", 0, 60, "far")
     found = ours("GEOSEARCH", "places", "FROMLONLAT", 0, 85, "BYRADIUS", 1300, "km", "ASC")
     assert found == ("*", [("$", b"corner"), ("$", b"beyond")])
     assert len(ours("GEOSEARCH", "places", "FROMLONLAT", 0, 0, "BYBOX", "inf", "inf", "m")[1]) == 3
+
+
+def test_the_very_edge_of_the_map_is_searched_as_redis_searches_it(ours, redis_server):
+    chance, north = random.Random(1), 85.05112878
+    pick = chance.choice
+
+    def place(on_edge):
+        near = 10 ** chance.uniform(-6, 2)
+        edges = pick([(1, 0), (0, 1), (1, 1)]) if on_edge else (0, 0)
+        return (180 if edges[0] else pick([180 - near, near - 180, -180, near]),
+                north if edges[1] else pick([north - near, near - north, 0, 45]))
+
+    commands = [["GEOADD", key, *place(key == "edge" or i % 2), i]
+                for key in ("edge", "mixed") for i in range(60)]
+    for _ in range(1500):
+        key, lengths = pick(["edge", "mixed"]), [10 ** chance.uniform(0, 7.5) for _ in range(2)]
+        area = pick([["BYRADIUS", lengths[0]], ["BYBOX", *lengths]])
+        centre = place(key == "mixed" or pick([True, False]))
+        commands += [["GEOSEARCHSTORE", "found", key, "FROMLONLAT", *centre, *area, "m"],
+                     ["ZRANGE", "found", 0, -1]]
+    compare(ours, redis_server, 2, commands)
 
 
 @protocols

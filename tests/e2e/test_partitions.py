@@ -64,6 +64,28 @@ def test_redis_py_cluster(shared_cluster, database, login, family):
     assert not list(client.scan_iter())
 
 
+def test_redis_cli_can_check_the_cluster_at_any_host(shared_cluster):
+    shared_cluster.create("checked")
+    for host in shared_cluster.nodes("host"):
+        out, _ = tool("redis-cli", shared_cluster, "checked/cluster", "--cluster", "check",
+                      host["client"])
+        assert "All 16384 slots covered" in out
+
+
+@pytest.mark.release_only
+def test_a_cluster_client_outlasts_the_host_of_a_lone_shard(cluster, node_clients):
+    cluster.create("lone", "--partitions", "auto")
+    wait_until(lambda: cluster.json("db", "show", "lone")["state"] == "serving")
+    primary = cluster.json("db", "show", "lone")["partitions"][0]["primary"]
+    with subprocess.Popen(
+            ["timeout", "120", "node", "cluster.js", "ioredis", "lone/cluster", PASSWORD,
+             cluster.node(primary)["client"]],
+            cwd=node_clients, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
+        assert node.stdout.readline()
+        cluster.kill(primary)
+        assert node.communicate("after\n")[0] == "after 1\n"
+
+
 def test_redis_benchmark_cluster(shared_cluster):
     client = shared_cluster.create("benchmark", "--partitions", "6")
     out, errors = tool("redis-benchmark", shared_cluster, "benchmark/cluster", "--cluster",

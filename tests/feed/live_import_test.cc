@@ -21,8 +21,10 @@ class LiveImport : public testing::Test, public admin::Rig {
     world().RunFor(3s);
   }
 
-  Task<Result<admin::ServerImported>> Import(bool follow = true) {
+  Task<Result<admin::ServerImported>> Import(bool follow = true,
+                                             std::optional<std::uint32_t> partitions = {}) {
     admin::ImportRequest request{.name = "new", .password = "secret", .settings = {.interval = 4s}};
+    request.partitions = partitions;
     return ImportServer(admin(), std::move(request),
                         {.address = "old:1", .password = audit::Source::kPassword}, follow,
                         std::make_shared<transfer::MemoryScratch>());
@@ -95,6 +97,29 @@ TEST_F(LiveImport, OneMomentThatWasCutOffBeforeItsUploadCanBeTakenAgain) {
   Must(Import(/*follow=*/false));
   FinishAndCompare();
   EXPECT_FALSE(world().Run(Import(/*follow=*/false)));
+}
+
+// Bug 25.35.
+TEST_F(LiveImport, SoCanOneWithPartitionsThoughSomeHaveTheFirstSnapshot) {
+  desk().Spawn(
+      [](auto task) -> Task<> { std::ignore = co_await task; }(Import(/*follow=*/false, 8)));
+  ASSERT_TRUE(world().RunUntil([this] {
+    for (std::size_t host = 0; host < kHosts; ++host) {
+      for (const auto& [id, replica] : replicas(host).all()) {
+        if (replica->record().partition && !replica->record().config.in_sync.empty()) return true;
+      }
+    }
+    return false;
+  }));
+  desk().Kill();
+  Reconnect();
+  world().RunFor(10s);
+  ASSERT_FALSE(Imported().partitioning.value().created);
+  source_.StopWriting();
+  Must(Import(/*follow=*/false, 8));
+  FinishAndCompare();
+  EXPECT_FALSE(world().Run(Import(/*follow=*/false, 8)));
+  EXPECT_EQ(Do(1, {"GET", "own"}), "1");
 }
 
 class ClaimOfADeletedEntry : public LiveImport {

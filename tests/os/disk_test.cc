@@ -1,6 +1,7 @@
 #include "os/disk.h"
 
 #include <fcntl.h>
+#include <liburing.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -14,13 +15,19 @@
 
 namespace {
 std::atomic<int> range_sync_error = 0;
-}
+std::atomic<int> submit_error = 0;
+}  // namespace
 
 // It takes the place of the C library's.
 extern "C" int sync_file_range(int fd, off64_t offset, off64_t count, unsigned flags) {
   if (range_sync_error == 0) return syscall(SYS_sync_file_range, fd, offset, count, flags);
   errno = range_sync_error;
   return -1;
+}
+
+// And this of liburing's.
+extern "C" int io_uring_submit(io_uring* ring) {
+  return submit_error == 0 ? io_uring_submit_and_wait(ring, 0) : -submit_error;
 }
 
 namespace neap::os {
@@ -55,6 +62,18 @@ TEST_F(DiskTest, AKernelThatCannotSyncARangeStillTakesWrites) {
   EXPECT_TRUE(write(ENOSYS));
   EXPECT_FALSE(write(EIO));
   EXPECT_TRUE(write(0));
+}
+
+// Bug 25.43.
+TEST_F(DiskTest, ThreadsReadIfTheRingCannotBeEntered) {
+  if (runtime.ring() == nullptr) GTEST_SKIP() << "there is no io_uring here";
+  const auto file = Put("file", "text");
+  submit_error = EPERM;
+  for (int i = 0; i < 2; ++i) {
+    const auto read = runtime.Run(io::WithTimeout(runtime, 30s, file->Read(0, 4, Lane::kRead)));
+    EXPECT_EQ(read.value_or(Bytes()).view(), "text");
+  }
+  submit_error = 0;
 }
 
 // The disk of a host, which has a span and a segment. Another program then copies files in.

@@ -33,5 +33,28 @@ TEST(Rations, IdleDatabasesAreForgottenButDebtsAreNot) {
   EXPECT_EQ(rations.size(), 1);
 }
 
+// Bug 25.33.
+TEST(Rations, OneHeavyRequestIsOnCreditUntilUnusedOperationsHavePaidForIt) {
+  Rations rations;
+  const auto run_heavy = [&](Uptime now) {
+    ASSERT_TRUE(rations.Spend(kDb, 1000, 1, now));
+    rations.Settle(kDb, 1, {.keys = std::size_t{14'000} * 300});
+  };
+  run_heavy(kStart);
+  EXPECT_LE(rations.Spend(kDb, 1000, 1, kStart).value(), 0s);
+  run_heavy(kStart + 6s);
+  EXPECT_LE(rations.Spend(kDb, 1000, 1, kStart + 6s).value(), 0s);
+  run_heavy(kStart + 7s);
+  EXPECT_FALSE(rations.Spend(kDb, 1000, 1, kStart + 10s));
+  EXPECT_TRUE(rations.Spend(kDb, 1000, 1, kStart + 12s));
+}
+
+TEST(Rations, AShareThatChangesForgivesNothing) {
+  Rations rations;
+  ASSERT_TRUE(rations.Spend(kDb, 100, 150, kStart));
+  rations.ChangeRate(kDb, 200, kStart);
+  EXPECT_EQ(rations.Spend(kDb, 200, 1, kStart).value(), 250ms);
+}
+
 }  // namespace
 }  // namespace neap::tenancy

@@ -3,7 +3,6 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <filesystem>
 
 #include "admin/archiving.h"
@@ -15,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/operate/operating.h"
 #include "cli/stores.h"
+#include "insight/archive.h"
 #include "os/files.h"
 
 namespace neap::cli {
@@ -51,29 +51,15 @@ struct RestoreOptions : OperatingOptions {
   }
 };
 
-// The first that is set.
-std::string Variable(std::initializer_list<const char*> names, std::string otherwise = "") {
-  for (const char* name : names) {
-    const char* const value = secure_getenv(name);
-    if (value != nullptr && *value != '\0') return value;
-  }
-  return otherwise;
-}
-
 Result<catalog::ArchiveStore> InBucket(const std::string& url, const std::string& endpoint) {
-  catalog::ArchiveStore store{url,
-                              endpoint,
-                              Variable({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1"),
-                              Variable({"AWS_ACCESS_KEY_ID"}),
-                              Variable({"AWS_SECRET_ACCESS_KEY"}),
-                              Variable({"AWS_SESSION_TOKEN"})};
+  catalog::ArchiveStore store{url, endpoint,
+                              Variable({"AWS_REGION", "AWS_DEFAULT_REGION"}, "us-east-1")};
   if (store.endpoint.empty()) {
     store.endpoint = Variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"},
                               fmt::format("https://s3.{}.amazonaws.com", store.region));
   }
   if (store.endpoint.ends_with('/')) store.endpoint.pop_back();
-  if (store.key_id.empty() || store.secret_key.empty() ||
-      (url + store.endpoint).find('@') != std::string::npos) {
+  if (!TakeCredentials(store) || (url + store.endpoint).find('@') != std::string::npos) {
     return Fail(ErrorKind::kInvalid,
                 "give the bucket's credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and "
                 "nowhere else");
@@ -115,6 +101,7 @@ Outcome Describe(const catalog::Archive& archive, const catalog::ClusterSettings
                    {"to", store.url},
                    {"endpoint", store.endpoint.empty() ? Json() : Json(store.endpoint)},
                    {"id", id},
+                   {"temporary_credentials", !store.session_token.empty()},
                    {"keep_s", ToSeconds(archive.keep)},
                    {"every_s", ToSeconds(archive.every)},
                    {"off_since", TimeJson(archive.state.off_since)},
@@ -128,6 +115,8 @@ Outcome Describe(const catalog::Archive& archive, const catalog::ClusterSettings
     outcome.text += fmt::format("It gets each write within {}, and goes back {}.\n",
                                 FormatDuration(archive.every), FormatDuration(archive.keep));
   }
+  if (const std::optional<insight::Finding> expiring = insight::CheckCredentials(archive))
+    outcome.text += fmt::format("{} {}\n", expiring->what, expiring->remedy);
   for (const catalog::FormerArchive& former : settings.former_archives) {
     outcome.json["former"].push_back({{"to", former.url}, {"left", TimeJson(former.left)}});
     outcome.text += fmt::format("Nothing erases the one in {}/{:016x}, which was left at {}.\n",

@@ -13,6 +13,7 @@
 #include "cli/operate/partition_flags.h"
 #include "feed/source_link.h"
 #include "os/address.h"
+#include "os/client_identity.h"
 #include "os/files.h"
 
 namespace neap::cli {
@@ -78,6 +79,8 @@ struct ImportOptions : OperatingOptions {
   admin::PartitionsChange partitions;
   std::string from;
   std::string authorities_file;
+  std::string certificate_file;
+  std::string key_file;
   bool follow = false;
   bool finish = false;
   bool accept_loss = false;
@@ -154,6 +157,30 @@ Task<Result<Outcome>> ImportFile(admin::Cluster& cluster, admin::ImportRequest r
   co_return outcome;
 }
 
+// See os/client_identity.h.
+Result<std::string> ReadTlsFiles(const ImportOptions& options) {
+  std::string pem;
+  if (!options.authorities_file.empty()) {
+    NEAP_LET(pem, os::ReadFile(options.authorities_file));
+    if (pem.find("BEGIN CERTIFICATE") == std::string::npos ||
+        pem.find("PRIVATE KEY") != std::string::npos)
+      return Fail(ErrorKind::kInvalid, "--cacert takes certificates, as PEM, and no key");
+    pem += '\n';
+  }
+  if (!options.certificate_file.empty()) {
+    NEAP_LET(const std::string chain, os::ReadFile(options.certificate_file));
+    NEAP_LET(const std::string key,
+             options.key_file.empty() ? chain : os::ReadFile(options.key_file));
+    const Result<std::string> identity = os::MakeClientIdentity(key, chain);
+    if (!identity)
+      return Fail(ErrorKind::kInvalid, "cannot use --cert and --key: {}", identity.error().message);
+    pem += *identity;
+  }
+  if (pem.size() <= kMostAuthoritiesBytes) return pem;
+  return Fail(ErrorKind::kInvalid, "--cacert and --cert take up to {} in all",
+              FormatSize(kMostAuthoritiesBytes));
+}
+
 Result<catalog::SourceServer> ServerOf(const ImportOptions& options) {
   NEAP_LET(catalog::SourceServer server, feed::ParseSourceUrl(options.from));
   // What is wrong with it may be a password that has strayed.
@@ -161,14 +188,10 @@ Result<catalog::SourceServer> ServerOf(const ImportOptions& options) {
     return Fail(ErrorKind::kInvalid, "--from is no URL such as redis://host:6379");
   const char* const password = std::getenv("REDISCLI_AUTH");  // NOLINT(concurrency-mt-unsafe)
   if (server.password.empty() && password != nullptr) server.password = password;
-  if (options.authorities_file.empty()) return server;
-  if (!server.authorities) return Fail(ErrorKind::kInvalid, "--cacert is for a rediss:// URL");
-  NEAP_LET(server.authorities, os::ReadFile(options.authorities_file));
-  if (server.authorities->find("BEGIN CERTIFICATE") == std::string::npos ||
-      server.authorities->size() > kMostAuthoritiesBytes) {
-    return Fail(ErrorKind::kInvalid, "--cacert takes up to {} of certificates, as PEM",
-                FormatSize(kMostAuthoritiesBytes));
-  }
+  if (options.authorities_file.empty() && options.certificate_file.empty()) return server;
+  if (!server.authorities)
+    return Fail(ErrorKind::kInvalid, "--cacert and --cert are for a rediss:// URL");
+  NEAP_LET(server.authorities, ReadTlsFiles(options));
   return server;
 }
 
@@ -311,6 +334,12 @@ void AddDbTransferCommands(CLI::App& db) {
   AddPath(in.command, "--cacert", in.options.authorities_file,
           "Whom to trust for rediss:// (default: the system's authorities)")
       ->needs(from);
+  CLI::Option* const certificate =
+      AddPath(in.command, "--cert", in.options.certificate_file,
+              "A certificate to show to a rediss:// server that wants one")
+          ->needs(from);
+  AddPath(in.command, "--key", in.options.key_file, "Its private key, if that is in another file")
+      ->needs(certificate);
   CLI::Option* const finish =
       in.command
           .add_flag("--finish", in.options.finish,

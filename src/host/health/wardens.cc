@@ -85,8 +85,8 @@ control::Usage Wardens::Usage() const {
     std::vector<control::ReplicaUsage> replicas = warden.room.Usage().replicas;
     if (!CheckWorthKeeping(warden)) {
       for (control::ReplicaUsage& replica : replicas) replica.lacks_room = true;
-    } else if (warden.room.NearlyFull()) {
-      if (!usage.nearly_full) ShedLargest(replicas, replicas_, warden.room.LowFor());
+    } else if (warden.room.NearlyFull() && !usage.nearly_full) {
+      ShedLargest(replicas, replicas_, warden.room.LowFor());
     } else if (warden.context.takes_replicas) {
       // A replica lies in one folder.
       spare_bytes = std::max(spare_bytes, warden.context.files.errands().space().spare_bytes());

@@ -72,13 +72,21 @@ Task<Result<redis::Leader>> PartitionRoutes::FindLeader(redis::PartitionIndex pa
     route->Learn(own->record());
   if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
   const catalog::Node* node = context_.directory.Find(route->record.config.primary);
+  const catalog::Node* const self = context_.directory.Find(context_.self);
   // Until it has one, this host takes its requests.
-  if (node == nullptr) node = context_.directory.Find(context_.self);
+  if (node == nullptr) node = self;
   if (node == nullptr) co_return Fail(ErrorKind::kUnavailable, "it has no primary yet");
-  co_return redis::Leader{.host = node->name,
-                          .address = node->client,
-                          .here = node->name == context_.self,
-                          .confirmed = node->name == known.confirmed};
+  redis::Leader leader{.host = node->name,
+                       .address = node->client,
+                       .here = node->name == context_.self,
+                       .confirmed = node->name == known.confirmed,
+                       .asked = {context_.self, self != nullptr ? self->client : Address()}};
+  for (const NodeName& host : route->record.config.in_sync) {
+    const catalog::Node* const follower = context_.directory.Find(host);
+    if (follower != nullptr && follower != node)
+      leader.followers.push_back({host, follower->client});
+  }
+  co_return leader;
 }
 
 Task<> PartitionRoutes::CheckPrimary(Known& known, std::shared_ptr<Route> route) {

@@ -247,6 +247,7 @@ void Router::Serve(rpc::Handlers& handlers) {
   outcomes_.Serve(handlers);
   ServeCursors(handlers, cursors_);
   slot_samples_.Serve(handlers);
+  limit_shares_.Serve(handlers);
   handlers.On<Forward>([this](rpc::Channel& channel, Forward forward) {
     return Answer(channel, std::move(forward));
   });
@@ -537,20 +538,22 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
     if (record.partition) tab.set_partition(id);
     const std::uint64_t per_s = record.settings.max_operations_per_s;
-    const Result<Duration> wait =
-        rations_.Spend(id, per_s, batch.operations, context_.runtime.Now());
+    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.grows;
+    Result<Duration> wait;
+    if (record.partition && per_s > 0) {
+      wait = co_await limit_shares_.Spend(record, batch.operations);
+    } else {
+      wait = rations_.Spend(id, per_s, batch.operations, context_.runtime.Now());
+    }
     if (!wait) {
       tab.account().NoteRefusal(tenancy::Want::kOperations);
-      if (!record.partition) co_return Failure(wait.error());
-      co_return Fail(wait.error().kind,
-                     "this key's partition is past its share, {}, of the database's limit of {} "
-                     "operations a second",
-                     per_s, record.partition->max_operations_per_s);
+      co_return Failure(wait.error());
     }
     if (*wait > Duration::zero()) {
       tab.account().NoteWait(tenancy::Want::kOperations);
       co_await io::Sleep(context_.runtime, *wait);
     }
+    if (needs_room) co_await limit_shares_.MakeRoom(id);
   }
   for (redis::Culprit culprit; replication::Primary* const primary = replicas_.PrimaryOf(id);) {
     const std::size_t start = out.size();
@@ -577,7 +580,8 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     if (batch.operations > 0 || replied_bytes > kFreeReplyBytes) {
       tenancy::Usage usage = tab.usage();
       usage.read_bytes = std::max(usage.read_bytes, replied_bytes);
-      rations_.Settle(id, batch.operations, usage);
+      if (const std::size_t more = rations_.Settle(id, batch.operations, usage); more > 0)
+        limit_shares_.NoteDemand(id, more);
     }
     if (served == replication::Served::kDone) co_return std::nullopt;
     out.resize(start);

@@ -15,6 +15,7 @@
 #include "host/routing/call_backs.h"
 #include "host/routing/client_lists.h"
 #include "host/routing/cursor_search.h"
+#include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
 #include "host/routing/partition_routes.h"
 #include "io/patience.h"
@@ -129,6 +130,7 @@ class Router final : public redis::Backend {
   WriteOrder write_order_{context_.runtime};
   OutcomeFinder outcomes_{replicas_, call_backs_};
   tenancy::Rations rations_;
+  LimitShares limit_shares_{replicas_, locator_, rations_};
   // Each forwarded batch has a copy, until its reply has left.
   std::shared_ptr<void> answering_ = std::make_shared<bool>();
   redis::script::Sandboxes sandboxes_;

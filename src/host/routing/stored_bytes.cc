@@ -5,14 +5,16 @@
 
 namespace neap::host {
 
+std::uint64_t OwnFileBytes(replication::Replica& replica) {
+  const std::uint64_t files = FileBytes(replica);
+  return files - std::min(files, ForeignBytes(replica.store().history().manifest()));
+}
+
 Result<std::uint64_t> StoredBytesHere(replication::Replicas& replicas, DbId id) {
   replication::Primary* const primary = replicas.PrimaryOf(id);
   if (primary == nullptr || !primary->serving())
     return Fail(ErrorKind::kUnavailable, "this host is not its primary");
-  const engine::Manifest& manifest = replicas.Find(id)->store().history().manifest();
-  const std::uint64_t files = FileBytes(*replicas.Find(id));
-  return files - std::min(files, ForeignBytes(manifest)) +
-         primary->engine()->Report().unflushed_bytes;
+  return OwnFileBytes(*replicas.Find(id)) + primary->engine()->memory_bytes();
 }
 
 Task<Result<std::uint64_t>> StoredBytes(replication::Replicas& replicas,

@@ -12,7 +12,9 @@ struct MeasureReplica {
   DbId id{};
 };
 
-// Its own keys' part of its files, and its unflushed writes.
+// Its own keys' part of its files.
+[[nodiscard]] std::uint64_t OwnFileBytes(replication::Replica& replica);
+// Those, and its unflushed writes.
 [[nodiscard]] Result<std::uint64_t> StoredBytesHere(replication::Replicas& replicas, DbId id);
 // Asks the primary that the record names.
 Task<Result<std::uint64_t>> StoredBytes(replication::Replicas& replicas,

@@ -253,7 +253,7 @@ Task<Result<std::deque<Match>>> Find(Call& call, SortedSet& set, const Search& s
   const auto visit = [&](const Scored& scored) {
     call.meter.Spend(kPlaceCost);
     const std::optional<double> metres = search.area.MetresTo(Place::Of(scored.score));
-    if (!metres) return true;
+    if (!metres || !search.area.Reaches(globe::HashOf(scored.score))) return true;
     Match match{scored.score, scored, *metres / search.unit};
     if (search.order) match.place_in_order = search.order == Direction::kUp ? *metres : -*metres;
     if (matches.size() == most) {

@@ -23,9 +23,14 @@ std::int64_t CellOf(double degrees, double edge) {
   return static_cast<std::int64_t>(std::floor((degrees + edge) / (2 * edge) * kCells));
 }
 
-double MiddleOf(std::uint64_t hash, double edge) {
+std::uint32_t EvenBits(std::uint64_t hash) {
   std::uint32_t cell = 0;
   for (int bit = 0; bit < 32; ++bit) cell |= ((hash >> (2 * bit)) & 1) << bit;
+  return cell;
+}
+
+double MiddleOf(std::uint64_t hash, double edge) {
+  const std::uint32_t cell = EvenBits(hash);
   const auto start = [edge](double number) { return -edge + (number / kCells * (2 * edge)); };
   return std::min((start(cell) + start(cell + 1.0)) / 2, edge);
 }
@@ -39,6 +44,42 @@ std::uint64_t Interleave(std::uint64_t column, std::uint64_t row) {
 
 double MetresNorthOrSouth(Place one, Place other) {
   return kEarthMetres * std::abs((one.latitude * kDegree) - (other.latitude * kDegree));
+}
+
+// Redis reads the centre's square of a coarse grid, and those around it. This is one axis of that.
+// The edge has a square of its own, but a step to either side wraps around without it.
+struct Strip {
+  [[nodiscard]] std::int64_t count() const { return std::int64_t{1} << bits; }
+  [[nodiscard]] std::int64_t middle() const { return CellOf(centre, edge) >> (kBits - bits); }
+  [[nodiscard]] std::int64_t Beside(int step) const {
+    return (middle() + step + count()) % count();
+  }
+  [[nodiscard]] double Start(std::int64_t square) const {
+    return -edge + (static_cast<double>(square) / static_cast<double>(count()) * (2 * edge));
+  }
+  [[nodiscard]] bool TooNarrow() const {
+    return Start(Beside(1) + 1) < centre + reach || Start(Beside(-1)) > centre - reach;
+  }
+  [[nodiscard]] bool Has(std::int64_t cell) const {
+    const std::int64_t square = cell >> (kBits - bits);
+    const bool coarse = bits < 2;
+    return square == middle() ||
+           (square == Beside(-1) && (coarse || Start(middle()) >= centre - reach)) ||
+           (square == Beside(1) && (coarse || Start(middle() + 1) <= centre + reach));
+  }
+
+  double centre = 0;
+  double reach = 0;
+  double edge = 0;
+  int bits = 0;
+};
+
+int BitsOfRedisGrid(double metres, double latitude) {
+  constexpr double kHalfEquatorMetres = 20037726.37;
+  if (metres == 0) return kBits;
+  const double doublings = std::max(std::ceil(std::log2(kHalfEquatorMetres / metres)), 0.0);
+  const int polar = int{std::abs(latitude) > 66} + int{std::abs(latitude) > 80};
+  return static_cast<int>(std::clamp<double>(doublings - 1 - polar, 1, kBits));
 }
 
 }  // namespace
@@ -81,6 +122,19 @@ std::optional<double> Area::MetresTo(Place place) const {
                                 place.MetresTo({centre.longitude, place.latitude}) <= half_width
                           : metres <= half_width;
   return inside ? std::optional(metres) : std::nullopt;
+}
+
+bool Area::Reaches(std::uint64_t hash) const {
+  if (hash >> (2 * kBits) == 0 && centre.longitude < kEast && centre.latitude < kNorth) return true;
+  const double up = half_height.value_or(half_width) / kEarthMetres / kDegree;
+  const double poleward = centre.latitude + (centre.latitude < 0 ? -up : up);
+  const double across = half_width / kEarthMetres / std::cos(poleward * kDegree) / kDegree;
+  const int bits =
+      BitsOfRedisGrid(std::hypot(half_width, half_height.value_or(0)), centre.latitude);
+  Strip columns{centre.longitude, across, kEast, bits};
+  Strip rows{centre.latitude, up, kNorth, bits};
+  if (bits > 1 && (columns.TooNarrow() || rows.TooNarrow())) columns.bits = rows.bits = bits - 1;
+  return columns.Has(EvenBits(hash >> 1)) && rows.Has(EvenBits(hash));
 }
 
 std::set<std::pair<std::uint64_t, std::uint64_t>> Area::Cover() const {

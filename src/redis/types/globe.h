@@ -37,6 +37,10 @@ struct Area {
   // A few ranges of hashes that hold every place inside. Each lacks its end.
   [[nodiscard]] std::set<std::pair<std::uint64_t, std::uint64_t>> Cover() const;
 
+  // Whether Redis would find a place that is inside. It misses some if they, or the centre, are
+  // exactly on the map's east or north edge.
+  [[nodiscard]] bool Reaches(std::uint64_t hash) const;
+
   Place centre;
   double half_width = 0;
   std::optional<double> half_height;

@@ -270,7 +270,8 @@ Task<Result<>> Disk::CheckInPlace() {
 }
 
 std::uint64_t Disk::FreeBytes() const {
-  return conditions_.capacity_bytes - std::min(UsedBytes(), conditions_.capacity_bytes);
+  return conditions_.capacity_bytes -
+         std::min(UsedBytes() + conditions_.strangers_bytes, conditions_.capacity_bytes);
 }
 
 std::uint64_t Disk::FreeInodes() const {

@@ -20,6 +20,7 @@ class Disk final : public io::Disk {
     Latency latency{20us, 200us};
     Latency sync_latency{200us, 2ms};
     std::uint64_t capacity_bytes = 1024 * std::uint64_t{kGiB};
+    std::uint64_t strangers_bytes = 0;  // Of that, what other programs have taken.
     std::uint64_t inodes = 1 << 20;
     double cache_hit_chance = 0.5;  // For ReadCached.
     double read_error_chance = 0;
