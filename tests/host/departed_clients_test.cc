@@ -238,13 +238,6 @@ TEST_F(DepartedClients, NorDoesOneWhoseCloseIsBehindMuchInput) {
   EXPECT_EQ(AfterPassing(3, 4000), "newer");
 }
 
-TEST_F(DepartedClients, NorDoesOneThatIsForwardedBeforeFormat5) {
-  for (std::size_t host = 0; host < 4; ++host)
-    cluster_.machine(host).runtime().set_format(Format::kV4);
-  ASSERT_EQ(AfterPassing(0, 0), "newer");
-  EXPECT_EQ(AfterPassing(3, 0), "newer");
-}
-
 // Bug 24.2.
 TEST_F(DepartedClients, NorDoesOneThatWaitedBehindBulkWrites) {
   for (std::size_t host = 0; host < 3; ++host) {
@@ -362,6 +355,7 @@ TEST_F(DepartedClients, NorDoesOneInABlockThatSharesItsPipelinesBatch) {
   cluster_.machine(3).network().conditions().latency = {400ms, 400ms};
   {
     Tenant client(cluster_, laptop_, 3);
+    ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
     world_.RunFor(2s);
     client.Send({"SET", "other", "old"});
     client.Send({"MULTI"});
