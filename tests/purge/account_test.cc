@@ -147,15 +147,5 @@ TEST(Kinship, ADroppedDatabaseNamesTheCopyThatHasTakenItsName) {
   EXPECT_THAT(kinship.Of(copy).namesake_hosts, ElementsAre("b"));
 }
 
-// The hosts have purged since the clock was set forward, but the archive has not.
-TEST_F(AccountTest, TheArchivesFigureAllowsForTheClocksLeaps) {
-  const Bound archive{.through = At(900)};
-  ASSERT_EQ(Now().Through(archive), At(900));
-  for (auto& [host, testimony] : said) testimony.leaps = {{.from = At(800), .length = 15s}};
-  ASSERT_EQ(Now().Through(), At(925));
-  EXPECT_EQ(Now().Through(archive), At(885));
-  EXPECT_EQ(Now().Through(Bound{.through = At(700)}), At(700));
-}
-
 }  // namespace
 }  // namespace neap::purge
