@@ -15,6 +15,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "io/annex.h"
+#include "io/loop.h"
 
 namespace neap::io {
 
@@ -102,6 +103,11 @@ class Network {
   virtual std::unique_ptr<Stream> DialOutside(const Address& address,
                                               const std::optional<std::string>& /*authorities*/) {
     return Dial(address, Audience::kTenants);
+  }
+
+  // So many further loops, each with a thread. A node has one such set at most.
+  virtual Result<std::unique_ptr<Loops>> OpenLoops(std::size_t /*count*/) {
+    return Fail(ErrorKind::kInvalid, "this network serves only one loop");
   }
 
   // A further loop that its streams can move to.
