@@ -4,6 +4,7 @@
 #include <new>
 
 #include "base/check.h"
+#include "base/loop_id.h"
 
 namespace neap {
 namespace {
@@ -65,12 +66,19 @@ struct Root {
     void unhandled_exception() { std::terminate(); }
 
     Signal::Waiter start{ready};
+    LoopId loop = CurrentLoop();
   };
 
   promise_type* promise;
 };
 
 Root Run(Task<> task) { co_await task; }
+
+// A task that RunAtOnce runs outside any other belongs to no loop.
+LoopId LoopOf(const internal::Spawned* task) {
+  // NOLINTNEXTLINE(*-static-cast-downcast): nothing else is spawned
+  return task == nullptr ? LoopId{} : static_cast<const Root::promise_type*>(task)->loop;
+}
 
 }  // namespace
 
@@ -84,15 +92,21 @@ void internal::Frame::operator delete(void* frame, std::size_t size) {
 void Signal::Waiter::await_suspend(std::coroutine_handle<> suspended) {
   handle = suspended;
   task = running;
+  if (!signal.waiters_.empty()) CheckOnLoop(LoopOf(signal.waiters_.front().task));
   signal.waiters_.push_back(*this);
 }
 
-void Signal::NotifyAll() { ready.waiters_.splice(ready.waiters_.end(), waiters_); }
+void Signal::NotifyAll() {
+  if (waiters_.empty()) return;
+  CheckOnLoop(LoopOf(waiters_.front().task));
+  ready.waiters_.splice(ready.waiters_.end(), waiters_);
+}
 
 void Scope::Spawn(Task<> task) {
   Root::promise_type& root = *Run(std::move(task)).promise;
   root.start.handle = root.handle;
   root.start.task = &root;
+  if (!tasks_.empty()) CheckOnLoop(LoopOf(&tasks_.back()));
   tasks_.push_back(root);
   ready.waiters_.push_back(root.start);
 }
@@ -101,6 +115,7 @@ void Scope::Cancel() {
   while (!tasks_.empty()) {
     internal::Spawned& task = tasks_.back();
     NEAP_CHECK(&task != running);
+    CheckOnLoop(LoopOf(&task));
     tasks_.pop_back();
     task.handle.destroy();
   }
@@ -112,6 +127,7 @@ void RunReady() {
     const Signal::Waiter& waiter = ready.waiters_.front();
     ready.waiters_.pop_front();
     running = waiter.task;
+    const OnLoop on(LoopOf(running));
     waiter.handle.resume();
     running = nullptr;
   }

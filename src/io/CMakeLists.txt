@@ -1,1 +1,2 @@
-neap_part(io USES neap_base)
+find_package(absl REQUIRED GLOBAL)
+neap_part(io USES neap_base absl::any_invocable)

@@ -5,8 +5,9 @@
 // A Disk and its files are the exception: any loop may use them, and is answered on its own thread.
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <cstddef>
-#include <functional>
 #include <memory>
 
 #include "base/task.h"
@@ -20,7 +21,7 @@ class Network;
 // Only code that runs on a loop may call its methods. Others just name it as a destination.
 class Loop {
  public:
-  using Callback = std::move_only_function<void()>;
+  using Callback = absl::AnyInvocable<void()>;
 
   virtual ~Loop() = default;
 
@@ -41,15 +42,16 @@ class Loop {
   [[nodiscard]] virtual Scope& guests() = 0;
 };
 
-// The main loop makes it and destroys it, outside any callback that was posted. First all loops
-// stop, and what has been posted never runs. Then each ends its guests and its residents. So keep
-// it as the last member of whatever those use.
-//
-// Any loop may call these methods.
+// The main loop makes it and destroys it, once nothing is left that posts or awaits a call.
 class Loops {
  public:
   virtual ~Loops() = default;
 
+  // For the main loop, outside any callback that was posted, and before it destroys what guests and
+  // residents use. Those end, and from now on nothing that has been or will be posted runs.
+  virtual void Stop() = 0;
+
+  // Any loop may call the rest.
   [[nodiscard]] virtual Loop& main() = 0;
   // The others, from zero.
   [[nodiscard]] virtual Loop& at(std::size_t index) = 0;

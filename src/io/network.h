@@ -15,9 +15,10 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "io/annex.h"
-#include "io/loop.h"
 
 namespace neap::io {
+
+class Loops;
 
 // Destroying a stream closes it and ends its callbacks, and may be done from inside one of them.
 // Bytes already written are still sent, for a short while. No method calls back before it returns.
@@ -73,7 +74,7 @@ class Stream {
   virtual void Abort() {}
 
   // For a stream that has received something, from a network that opens annexes. Once detached it
-  // belongs to no loop and calls nobody back. It is attached on an annex, or with null on the main
+  // belongs to no loop and calls nobody back. It is attached on an annex, or with null on its own
   // loop, and must then be started again.
   virtual void Detach() { NEAP_CHECK(false); }
   virtual void Attach(Annex* /*annex*/) { NEAP_CHECK(false); }
@@ -106,9 +107,9 @@ class Network {
   }
 
   // So many further loops, each with a thread. A node has one such set at most.
-  virtual Result<std::unique_ptr<Loops>> OpenLoops(std::size_t /*count*/) {
-    return Fail(ErrorKind::kInvalid, "this network serves only one loop");
-  }
+  virtual Result<std::unique_ptr<Loops>> OpenLoops(std::size_t count) = 0;
+  // For io::Move. Attaches a stream that was detached on another of the node's loops.
+  virtual void Adopt(Stream& stream) = 0;
 
   // A further loop that its streams can move to.
   virtual Result<std::unique_ptr<Annex>> OpenAnnex() {

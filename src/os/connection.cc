@@ -75,7 +75,7 @@ Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
 class Connection::Handle final : public io::Stream {
  public:
   Handle(Shared& shared, std::unique_ptr<Guard> guard)
-      : main(shared), connection(owner.emplace_back(shared, std::move(guard))) {}
+      : home(&shared), connection(owner.emplace_back(shared, std::move(guard))) {}
 
   ~Handle() override {
     if (connection.shared_ == nullptr) return;
@@ -118,10 +118,10 @@ class Connection::Handle final : public io::Stream {
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
   void Detach() override { connection.Leave(); }
   void Attach(io::Annex* annex) override {
-    connection.Join(annex == nullptr ? main : dynamic_cast<Annex&>(*annex).connections());
+    connection.Join(annex == nullptr ? *home : dynamic_cast<Annex&>(*annex).connections());
   }
 
-  Shared& main;
+  Shared* home;
   int accepted = -1;            // The socket, which stays open for as long as this exists.
   std::list<Connection> owner;  // Of one, so that it can be spliced.
   Connection& connection;
@@ -155,6 +155,11 @@ std::unique_ptr<io::Stream> Connection::Dial(Shared& shared, const Address& addr
   auto handle = std::make_unique<Handle>(shared, std::move(guard));
   handle->connection.scope_.Spawn(handle->connection.Connect(address, audience));
   return handle;
+}
+
+void Connection::Adopt(Shared& shared, io::Stream& stream) {
+  dynamic_cast<Handle&>(stream).home = &shared;
+  stream.Attach(nullptr);
 }
 
 Connection::Connection(Shared& shared, std::unique_ptr<Guard> guard)
@@ -217,6 +222,8 @@ void Connection::Attach(Descriptor socket) {
 
 void Connection::Leave() {
   NEAP_CHECK(state_ == State::kOpen || state_ == State::kBroken);
+  Make();
+  unlink();
   watch_.reset();
   timer_.reset();
   receiver_ = nullptr;

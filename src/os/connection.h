@@ -48,6 +48,8 @@ class Connection final : Runtime::Wakeup {
                                             std::unique_ptr<Guard> guard);
   static std::unique_ptr<io::Stream> Dial(Shared& shared, const Address& address,
                                           io::Audience audience, std::unique_ptr<Guard> guard);
+  // Makes that the home of a stream that is detached.
+  static void Adopt(Shared& shared, io::Stream& stream);
 
   Connection(Shared& shared, std::unique_ptr<Guard> guard);
 

@@ -68,7 +68,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
         opened_(std::move(opened)),
         root_(std::move(root)),
         name_(std::move(name)) {
-    struct stat status {};
+    struct stat status{};
     if (!read_only_ || fstat(descriptor_.get(), &status) != 0) return;
     counted_bytes_ = status.st_size;
     open_bytes += counted_bytes_;
@@ -79,7 +79,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   ~File() override {
     open_bytes -= counted_bytes_;
     direct_ = {};
-    struct stat status {};
+    struct stat status{};
     if (fstat(descriptor_.get(), &status) != 0 || status.st_nlink > 0) return;
     auto last = std::make_shared<Descriptor>(std::move(descriptor_));
     threads_.removals.Submit([last] { *last = {}; }, [] {});
@@ -94,7 +94,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   Task<std::optional<Bytes>> TryRead(io::Runtime& loop, std::uint64_t offset,
                                      std::size_t size) override {
     const Tried tried = co_await ReadInRing(dynamic_cast<Runtime&>(loop), offset, size);
-    co_return tried&&* tried ? std::optional(**tried) : std::nullopt;
+    co_return tried && *tried ? std::optional(**tried) : std::nullopt;
   }
 
   std::optional<Bytes> ReadCached(std::uint64_t offset, std::size_t size) override {
@@ -127,7 +127,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
   Task<std::uint64_t> Cut(std::uint64_t bytes) override {
     return threads_.removals.Await([self = shared_from_this(), bytes]() -> std::uint64_t {
       const int file = self->descriptor_.get();
-      struct stat status {};
+      struct stat status{};
       if (fstat(file, &status) != 0 || status.st_nlink > 0 || !self->OpenOnlyHere()) return 0;
       const std::uint64_t size = status.st_size;
       // A cut inside a page would have the rest of that page written as zeros.
@@ -160,7 +160,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   static Task<Result<Bytes>> ReadPromptly(std::shared_ptr<File> self, std::uint64_t offset,
                                           std::size_t size) {
-    if (Tried tried = co_await self->ReadInRing(self->threads_.loop, offset, size)) {
+    if (Tried tried = co_await self->ReadInRing(self->threads_.loop.OfCaller(), offset, size)) {
       co_return *std::move(tried);
     }
     co_return co_await self->ReadOnThread(offset, size, io::Lane::kRead);
@@ -243,7 +243,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     if (!direct_) return;
     std::size_t unit = kPageBytes;
 #ifdef STATX_DIOALIGN
-    struct statx status {};
+    struct statx status{};
     if (statx(direct_.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
         status.stx_dio_offset_align != 0) {
       unit = status.stx_dio_offset_align;
@@ -258,7 +258,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
     // A second descriptor that stayed open would keep Cut from freeing anything.
     const Descriptor passing = read_only_ ? Descriptor() : Reopen();
     const Descriptor& direct = direct_unit_ != 0 ? direct_ : passing;
-    struct stat status {};
+    struct stat status{};
     if (!direct || fstat(direct.get(), &status) != 0) return std::nullopt;
     if (std::cmp_greater_equal(offset, status.st_size)) return Bytes();
     size = std::min<std::uint64_t>(size, status.st_size - offset);
@@ -379,7 +379,7 @@ class Disk final : public io::Disk {
   }
 
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
-    return threads_.read.Await([root = locked_.root, paths = std::move(paths)] {
+    return threads_.read.Await([root = this->root(), paths = std::move(paths)] {
       std::vector<Result<std::string>> contents;
       contents.reserve(paths.size());
       for (const std::string& path : paths) contents.push_back(root->Read(path));
@@ -388,34 +388,34 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Rename(std::string from, std::string to) override {
-    return threads_.names.Await([root = locked_.root, from, to] { return root->Rename(from, to); });
+    return threads_.names.Await([root = this->root(), from, to] { return root->Rename(from, to); });
   }
 
   Task<Result<>> Link(std::string from, std::string to) override {
-    return threads_.names.Await([root = locked_.root, from, to] { return root->Link(from, to); });
+    return threads_.names.Await([root = this->root(), from, to] { return root->Link(from, to); });
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.removals.Await([root = locked_.root, path] { return root->Remove(path); });
+    return threads_.removals.Await([root = this->root(), path] { return root->Remove(path); });
   }
 
   Task<Result<>> CreateFolder(std::string path) override {
     return threads_.names.Await(
-        [root = locked_.root, path] { return root->folder().Create(path); });
+        [root = this->root(), path] { return root->folder().Create(path); });
   }
 
   Task<Result<>> SyncFolder(std::string path) override {
-    return threads_.names.Await([root = locked_.root, path] { return root->folder().Sync(path); });
+    return threads_.names.Await([root = this->root(), path] { return root->folder().Sync(path); });
   }
 
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
-    return threads_.bulk.Await([root = locked_.root, path] { return root->List(path); });
+    return threads_.bulk.Await([root = this->root(), path] { return root->List(path); });
   }
 
   Task<Result<io::DiskSpace>> Space() override {
     return threads_.names.Await(
-        [root = locked_.root->folder().path().native()]() -> Result<io::DiskSpace> {
-          struct statvfs status {};
+        [root = this->root()->folder().path().native()]() -> Result<io::DiskSpace> {
+          struct statvfs status{};
           if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
           return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
                                status.f_favail, status.f_files};
@@ -430,12 +430,13 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> CheckInPlace() override {
-    const Root root = locked_.root;
+    const Root root = this->root();
     auto remade = co_await threads_.read.Await([root, watched = watched_] {
       if (watched && root->CheckUnmixed())
         std::ignore = NoteWhetherReplaced(root->folder(), *watched);
       return Relocate(*root);
     });
+    const std::lock_guard lock(mutex_);
     if (root != locked_.root) co_return {};  // Another call has made it anew meanwhile.
     if (!remade) co_return Failure(remade.error());
     if (*remade) locked_ = std::move(**remade);
@@ -443,8 +444,13 @@ class Disk final : public io::Disk {
   }
 
  private:
+  [[nodiscard]] Root root() const {
+    const std::lock_guard lock(mutex_);
+    return locked_.root;
+  }
+
   Task<Result<std::shared_ptr<io::File>>> OpenFile(ThreadPool& pool, std::string path, int flags) {
-    return pool.Await([threads = threads_, root = locked_.root, path = std::move(path),
+    return pool.Await([threads = threads_, root = this->root(), path = std::move(path),
                        flags]() -> Result<std::shared_ptr<io::File>> {
       NEAP_LET(Custody::Opened file, root->Open(path, flags));
       return std::make_shared<File>(threads, std::move(file), root, path, flags == O_RDONLY);
@@ -452,6 +458,7 @@ class Disk final : public io::Disk {
   }
 
   const Threads threads_;
+  mutable std::mutex mutex_;
   Locked locked_;
   const std::optional<Subfolder> watched_;
 };

@@ -30,19 +30,19 @@ std::string TextOf(const fs::path& folder) {
   return text;
 }
 
+}  // namespace
+
 // Takes nothing more from a member once its credentials have been withdrawn.
-class MemberGuard final : public Guard {
+class Keyring::MemberGuard final : public Guard {
  public:
-  MemberGuard(std::unique_ptr<Guard> guard,
-              std::shared_ptr<const std::vector<std::string>> accepted)
-      : guard_(std::move(guard)), accepted_(std::move(accepted)) {}
+  MemberGuard(std::unique_ptr<Guard> guard, std::shared_ptr<Current> current)
+      : guard_(std::move(guard)), current_(std::move(current)) {}
 
   Result<std::string_view> Unwrap(std::string_view wire, std::span<char> scratch,
                                   std::string& reply) override {
     Result<std::string_view> plain = guard_->Unwrap(wire, scratch, reply);
     if (!plain || !guard_->established()) return plain;
-    if (voucher_.empty()) voucher_ = guard_->voucher();
-    if (std::ranges::count(*accepted_, voucher_) > 0) return plain;
+    if (accepted_at_ == current_->version || StillAccepted()) return plain;
     return Fail(ErrorKind::kUnknown,
                 "the connection was made with credentials that have since been replaced");
   }
@@ -55,17 +55,23 @@ class MemberGuard final : public Guard {
   Bytes Farewell() override { return guard_->Farewell(); }
 
  private:
+  bool StillAccepted() {
+    if (voucher_.empty()) voucher_ = guard_->voucher();
+    const std::lock_guard lock(current_->mutex);
+    const Keys& keys = current_->keys;
+    if (std::ranges::count(keys.secrets, voucher_) == 0 &&
+        std::ranges::count(keys.members.Authorities(), voucher_) == 0) {
+      return false;
+    }
+    accepted_at_ = current_->version;
+    return true;
+  }
+
   std::unique_ptr<Guard> guard_;
-  std::shared_ptr<const std::vector<std::string>> accepted_;
+  std::shared_ptr<Current> current_;
+  std::uint64_t accepted_at_ = 0;
   std::string voucher_;
 };
-
-}  // namespace
-
-void Keyring::ListVouchers() {
-  *vouchers_ = keys_.members.Authorities();
-  vouchers_->insert(vouchers_->end(), keys_.secrets.begin(), keys_.secrets.end());
-}
 
 Result<Keyring::Keys> Keyring::Load(const fs::path& folder) {
   NEAP_LET(std::vector<std::string> secrets, ReadSecrets(folder));
@@ -89,34 +95,40 @@ Task<> Keyring::Follow(io::Runtime& runtime) {
     co_await io::Sleep(runtime, kLookPause);
     std::string text = co_await io::Offload(runtime, [folder = folder_] { return TextOf(folder); });
     // What failed may have been the reading, and not the files.
-    if (text == text_ && trouble_.empty()) continue;
+    if (text == text_ && Report().trouble.empty()) continue;
     text_ = std::move(text);
     Result<Keys> keys = co_await io::Offload(runtime, [folder = folder_] { return Load(folder); });
-    const std::string earlier_trouble = std::exchange(trouble_, keys ? "" : keys.error().message);
+    const std::string trouble = keys ? "" : keys.error().message;
+    const std::lock_guard lock(current_->mutex);
+    const std::string earlier_trouble = std::exchange(current_->trouble, trouble);
     if (keys) {
-      keys_ = std::move(*keys);
-      ListVouchers();
+      current_->keys = std::move(*keys);
+      ++current_->version;
       spdlog::info("took up its new credentials");
-    } else if (trouble_ != earlier_trouble) {
-      spdlog::warn("keeping its earlier credentials: {}", trouble_);
+    } else if (trouble != earlier_trouble) {
+      spdlog::warn("keeping its earlier credentials: {}", trouble);
     }
   }
 }
 
 std::unique_ptr<Guard> Keyring::MakeGuard(bool tls, io::Audience audience, Side side) const {
+  const std::lock_guard lock(current_->mutex);
+  const Keys& keys = current_->keys;
   if (audience == io::Audience::kMembers) {
     return std::make_unique<MemberGuard>(
-        tls ? keys_.members.MakeGuard(side, audience) : MakeProofGuard(keys_.secrets, side),
-        vouchers_);
+        tls ? keys.members.MakeGuard(side, audience) : MakeProofGuard(keys.secrets, side),
+        current_);
   }
   if (!tls) return nullptr;
-  const bool own = side == Side::kListener && keys_.tenants;
-  return (own ? *keys_.tenants : keys_.members).MakeGuard(side, audience);
+  const bool own = side == Side::kListener && keys.tenants;
+  return (own ? *keys.tenants : keys.members).MakeGuard(side, audience);
 }
 
 io::CredentialsReport Keyring::Report() const {
-  const Instant ends = keys_.members.ends();
-  return {keys_.tenants ? std::min(ends, keys_.tenants->ends()) : ends, trouble_};
+  const std::lock_guard lock(current_->mutex);
+  const Keys& keys = current_->keys;
+  const Instant ends = keys.members.ends();
+  return {keys.tenants ? std::min(ends, keys.tenants->ends()) : ends, current_->trouble};
 }
 
 }  // namespace neap::os

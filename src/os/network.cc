@@ -7,6 +7,7 @@
 #include "os/annex.h"
 #include "os/doorstep.h"
 #include "os/limits.h"
+#include "os/loops.h"
 
 namespace neap::os {
 namespace {
@@ -60,7 +61,7 @@ class Network::Listener final : public io::Listener {
       Descriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (!socket) return errno == EAGAIN || errno == ECONNABORTED ? void() : Pause();
       failing_ = false;
-      std::unique_ptr<Guard> guard = network_.keyring_.MakeGuard(tls_, audience_, Side::kListener);
+      std::unique_ptr<Guard> guard = network_.keyring_->MakeGuard(tls_, audience_, Side::kListener);
       // The server of tenants counts its own guests.
       if (audience_ == io::Audience::kMembers)
         guard = doorstep_.Admit(socket.get(), std::move(guard));
@@ -98,7 +99,12 @@ Result<std::unique_ptr<Network>> Network::Open(Runtime& runtime, const Access& a
 }
 
 Network::Network(Runtime& runtime, Access access, Keyring keyring)
-    : access_(std::move(access)), keyring_(std::move(keyring)), shared_(runtime) {}
+    : access_(std::move(access)),
+      keyring_(std::make_shared<Keyring>(std::move(keyring))),
+      shared_(runtime) {}
+
+Network::Network(Runtime& runtime, const Network& main)
+    : access_(main.access_), keyring_(main.keyring_), shared_(runtime) {}
 
 Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
                                                       Accept accept) {
@@ -109,7 +115,7 @@ Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io
 
 std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
   return Connection::Dial(shared_, address, audience,
-                          keyring_.MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
+                          keyring_->MakeGuard(UsesTls(address, audience), audience, Side::kDialer));
 }
 
 std::unique_ptr<io::Stream> Network::DialOutside(const Address& address,
@@ -119,6 +125,10 @@ std::unique_ptr<io::Stream> Network::DialOutside(const Address& address,
                           authorities ? MakeOutsideGuard(host, *authorities) : nullptr);
 }
 
+Result<std::unique_ptr<io::Loops>> Network::OpenLoops(std::size_t count) {
+  return os::OpenLoops(shared_.runtime, *this, count);
+}
+
 Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
   NEAP_LET(Runtime::Descriptors descriptors, Runtime::Descriptors::Open());
   return std::make_unique<Annex>(shared_.runtime, std::move(descriptors));
@@ -126,7 +136,7 @@ Result<std::unique_ptr<io::Annex>> Network::OpenAnnex() {
 
 Network::Dialled Network::DialServer(const Address& address, bool tls) {
   constexpr auto kMember = io::Audience::kMembers;
-  auto guard = tls ? keyring_.MakeGuard(true, kMember, Side::kDialer) : nullptr;
+  auto guard = tls ? keyring_->MakeGuard(true, kMember, Side::kDialer) : nullptr;
   const Guard* const own = guard.get();
   return {Connection::Dial(shared_, address, kMember, std::move(guard)), own};
 }

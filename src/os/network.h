@@ -16,8 +16,10 @@ class Network final : public io::Network {
  public:
   static Result<std::unique_ptr<Network>> Open(Runtime& runtime, const Access& access);
   Network(Runtime& runtime, Access access, Keyring keyring);
+  // For a further loop of the same process.
+  Network(Runtime& runtime, const Network& main);
 
-  [[nodiscard]] Keyring& keyring() { return keyring_; }
+  [[nodiscard]] Keyring& keyring() { return *keyring_; }
 
   // Given a host name, it listens on all interfaces: a machine's own name often means loopback.
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
@@ -25,6 +27,8 @@ class Network final : public io::Network {
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
   std::unique_ptr<io::Stream> DialOutside(const Address& address,
                                           const std::optional<std::string>& authorities) override;
+  Result<std::unique_ptr<io::Loops>> OpenLoops(std::size_t count) override;
+  void Adopt(io::Stream& stream) override { Connection::Adopt(shared_, stream); }
   Result<std::unique_ptr<io::Annex>> OpenAnnex() override;
 
   // To a server that is not a node, such as etcd. With TLS, both sides show their certificates.
@@ -40,7 +44,7 @@ class Network final : public io::Network {
   [[nodiscard]] bool UsesTls(const Address& address, io::Audience audience) const;
 
   const Access access_;
-  Keyring keyring_;
+  const std::shared_ptr<Keyring> keyring_;
   Connection::Shared shared_;
 };
 

@@ -13,6 +13,13 @@
 namespace neap::os {
 namespace {
 
+thread_local Runtime* further_loop = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
+
+LoopId NewLoopId() {
+  static std::atomic<std::uint32_t> last = 0;
+  return {.node = 1, .number = ++last};
+}
+
 Duration RunLap(Duration due, Duration work) {
   std::this_thread::sleep_for(due - ReadClock(CLOCK_BOOTTIME));
   const Duration woke = ReadClock(CLOCK_BOOTTIME);
@@ -48,14 +55,16 @@ Result<Runtime::Descriptors> Runtime::Descriptors::Open() {
   return Refused("start", "an event loop");
 }
 
-Runtime::Runtime() : Runtime(Descriptors::Open().value_or(Descriptors{})) {}
+Runtime::Runtime() : Runtime(Descriptors::Open().value_or(Descriptors{})) { id_.number = 0; }
 
-Runtime::Runtime(Descriptors descriptors)
-    : random_(Seed()),
+Runtime::Runtime(Descriptors descriptors, Runtime* main)
+    : id_(NewLoopId()),
+      random_(Seed()),
       epoll_(std::move(descriptors.epoll)),
       alarm_(std::move(descriptors.alarm)),
       doorbell_(std::move(descriptors.doorbell)),
-      compute_(AddPool("compute", CoreCount(), Urgency::kBackground)) {
+      compute_(main != nullptr ? main->compute_
+                               : AddPool("compute", CoreCount(), Urgency::kBackground)) {
   // These two only end the wait. Being edge-triggered, they never need to be read.
   for (const int descriptor : {alarm_.get(), doorbell_.get()}) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
@@ -65,8 +74,19 @@ Runtime::Runtime(Descriptors descriptors)
 
 Runtime::~Runtime() {
   for (ThreadPool& pool : pools_) pool.Stop();
+  loops_.clear();
   ring_.reset();
 }
+
+Runtime& Runtime::AddLoop(Descriptors descriptors) {
+  Runtime& added = loops_.emplace_back(std::move(descriptors), this);
+  added.set_format(format());
+  return added;
+}
+
+void Runtime::TakeThisThread() { further_loop = this; }
+
+Runtime& Runtime::OfCaller() { return further_loop != nullptr ? *further_loop : *this; }
 
 Ring* Runtime::ring() {
   if (!ring_ && Now() >= open_ring_after_) {
@@ -77,6 +97,7 @@ Ring* Runtime::ring() {
 }
 
 void Runtime::Run(Task<> task) {
+  const OnLoop on(id_);
   Scope scope;
   scope.Spawn(std::move(task));
   RunReady();
@@ -96,9 +117,20 @@ Duration Runtime::Unadjusted() const {
 Duration Runtime::Worked() const { return ReadClock(CLOCK_THREAD_CPUTIME_ID) - polling_.spent(); }
 
 Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
+  CheckOnLoop(id_);
   if (delay <= Duration::zero()) return timers_.AddImmediate(std::move(callback));
   const Uptime now = Now();
   return timers_.AddAt(now + std::min(delay, Uptime::max() - now), std::move(callback));
+}
+
+Runtime::TimerId Runtime::ScheduleLast(Callback callback) {
+  CheckOnLoop(id_);
+  return timers_.AddLast(std::move(callback));
+}
+
+void Runtime::Cancel(TimerId timer) {
+  CheckOnLoop(id_);
+  timers_.Cancel(timer);
 }
 
 void Runtime::Compute(Callback work, Callback done) {

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/histogram.h"
+#include "base/loop_id.h"
 #include "io/runtime.h"
 #include "os/descriptor.h"
 #include "os/door.h"
@@ -51,7 +52,8 @@ class Runtime final : public io::Runtime {
   };
 
   Runtime();
-  explicit Runtime(Descriptors descriptors);
+  // For another thread to run. With `main`, it shares that one's threads for computing.
+  explicit Runtime(Descriptors descriptors, Runtime* main = nullptr);
   ~Runtime() override;
 
   // Runs the loop until `task` ends.
@@ -70,14 +72,21 @@ class Runtime final : public io::Runtime {
   [[nodiscard]] Duration Worked() const override;
   [[nodiscard]] Random& random() override { return random_; }
   TimerId Schedule(Duration delay, Callback callback) override;
-  TimerId ScheduleLast(Callback callback) override { return timers_.AddLast(std::move(callback)); }
-  void Cancel(TimerId timer) override { timers_.Cancel(timer); }
+  TimerId ScheduleLast(Callback callback) override;
+  void Cancel(TimerId timer) override;
   void Compute(Callback work, Callback done) override;
   void TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) override;
 
   // Threads for one kind of blocking work. They last as long as the runtime.
   ThreadPool& AddPool(std::string name, std::size_t max_threads,
                       Urgency urgency = Urgency::kPrompt);
+
+  // A further loop. It lasts as long as this one, whose threads may have answers for it until then.
+  Runtime& AddLoop(Descriptors descriptors);
+  // For the thread that runs such a loop. What it gives to any pool is then answered on that loop.
+  void TakeThisThread();
+  // The calling thread's further loop, or else this one.
+  [[nodiscard]] Runtime& OfCaller();
 
   // From now on it polls while it is busy, as do its annexes and the threads that commit for it.
   void AllowPolling() { may_poll_ = true; }
@@ -117,6 +126,7 @@ class Runtime final : public io::Runtime {
   void ArmAlarm();
   void RunPosted();
 
+  LoopId id_;
   Random random_;
   Descriptor epoll_;
   Descriptor alarm_;
@@ -125,6 +135,7 @@ class Runtime final : public io::Runtime {
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> unhandled_;
   std::list<ThreadPool> pools_;
+  std::list<Runtime> loops_;
   Timers timers_;
   Histogram turn_times_;
   std::vector<Door*> doors_;

@@ -33,7 +33,7 @@ void ThreadPool::Stop() {
 void ThreadPool::Submit(Callback work, Callback done) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
-  jobs_.push_back({std::move(work), std::move(done)});
+  jobs_.push_back({std::move(work), std::move(done), &runtime_.OfCaller()});
   has_jobs_ = true;
   const std::size_t wanted = std::min(busy_since_.size() + jobs_.size(), max_threads_);
   if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
@@ -73,7 +73,8 @@ void ThreadPool::Serve() {
     lock.lock();
     busy_since_.erase(std::ranges::find(busy_since_, began));
     lock.unlock();
-    runtime_.Post([job = std::move(job)] { job.done(); });
+    Runtime& loop = *job.loop;
+    loop.Post([job = std::move(job)] { job.done(); });
   }
 }
 

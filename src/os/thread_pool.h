@@ -40,7 +40,7 @@ class ThreadPool {
   void Stop();
 
   // Runs `work` on one of the threads, then `done` on the loop. Both are destroyed on the loop.
-  // Any thread may call this.
+  // Any thread may call this. The loop is Runtime::OfCaller.
   void Submit(Callback work, Callback done);
 
   // Returns `work()`. The work outlives a cancelled caller, so it must own all that it touches.
@@ -60,6 +60,7 @@ class ThreadPool {
   struct Job {
     Callback work;
     Callback done;
+    Runtime* loop = nullptr;
   };
 
   void Serve();

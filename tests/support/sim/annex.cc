@@ -1,14 +1,9 @@
 #include "sim/annex.h"
 
 namespace neap::sim {
-namespace {
 
-// Now and then a thread has to wait for a core.
-constexpr Latency kWakeLatency{2us, 60us, 0.01, 5ms};
-
-}  // namespace
-
-Annex::Annex(Runtime& machine, std::vector<Annex*>& all) : machine_(machine), all_(all) {
+Annex::Annex(Runtime& machine, LoopNumber home, io::Runtime& runtime, std::vector<Annex*>& all)
+    : machine_(machine), home_(home), runtime_(runtime), all_(all) {
   all_.push_back(this);
 }
 
@@ -20,7 +15,7 @@ void Annex::Send(std::deque<Callback>& queue, Callback callback) {
 }
 
 void Annex::Deliver(std::deque<Callback>& queue, Duration delay) {
-  machine_.After(delay, [this, &queue, alive = std::weak_ptr(alive_)] {
+  machine_.AfterOn(home_, delay, [this, &queue, alive = std::weak_ptr(alive_)] {
     if (alive.expired()) return;
     if (&queue == &inbound_ && stuck_for() > 0us) return Deliver(queue, stuck_for());
     const Callback callback = std::move(queue.front());

@@ -13,13 +13,13 @@ namespace neap::sim {
 class Annex final : public io::Annex {
  public:
   // It is in `all` for as long as it lives.
-  Annex(Runtime& machine, std::vector<Annex*>& all);
+  Annex(Runtime& machine, LoopNumber home, io::Runtime& runtime, std::vector<Annex*>& all);
   Annex(const Annex&) = delete;
   Annex& operator=(const Annex&) = delete;
   ~Annex() override;
 
   // Its timers are only for the end of a turn, so they may run while it is stuck.
-  [[nodiscard]] io::Runtime& runtime() override { return machine_; }
+  [[nodiscard]] io::Runtime& runtime() override { return runtime_; }
   void House(std::shared_ptr<void> resident) override { resident_ = std::move(resident); }
   void Post(Callback callback) override { Send(inbound_, std::move(callback)); }
   void PostBack(Callback callback) override { Send(outbound_, std::move(callback)); }
@@ -39,6 +39,8 @@ class Annex final : public io::Annex {
   void Deliver(std::deque<Callback>& queue, Duration delay);
 
   Runtime& machine_;
+  LoopNumber home_;
+  io::Runtime& runtime_;  // That loop's.
   std::vector<Annex*>& all_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   Duration stuck_until_{};

@@ -32,8 +32,8 @@ Task<std::invoke_result_t<Work>> Disk::Later(Latency latency, Work work) {
   const Duration stall = std::max(stalled_until_ - now, 0us);
   if (now >= stuck_until_) stuck_since_ = now;
   stuck_until_ = std::max(stuck_until_, now + stall);
-  runtime_.After(stall + latency.Draw(random_),
-                 [outcome, work = std::move(work)] { outcome.Set(work()); });
+  runtime_.AfterOn(runtime_.calling_loop(), stall + latency.Draw(random_),
+                   [outcome, work = std::move(work)] { outcome.Set(work()); });
   co_return co_await outcome.Get();
 }
 

@@ -4,6 +4,8 @@
 #include <deque>
 #include <utility>
 
+#include "sim/loops.h"
+
 namespace neap::sim {
 namespace {
 
@@ -27,7 +29,7 @@ constexpr Latency kResending{1ms, 10ms, 0.3, 400ms};
 // One end of a connection, with the bytes that are on their way to it.
 class Network::Socket : public std::enable_shared_from_this<Socket> {
  public:
-  explicit Socket(Network& home) : home_(home) {}
+  Socket(Network& home, LoopNumber loop) : home_(home), loop_(loop) {}
 
   void Connect(const Address& address, io::Audience audience, Duration deadline);
   void Start(io::Stream::Receiver& receiver);
@@ -41,6 +43,8 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
 
   void Detach();
   void Attach(const Annex* annex) { annex_ = annex; }
+  void MoveTo(LoopNumber loop);
+  void CheckLoop() const { CheckOnLoop(home_.runtime_.id(loop_)); }
 
   // The owner let go, or its process ended.
   void Close();
@@ -73,6 +77,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void NoteProgress();
 
   Network& home_;
+  LoopNumber loop_;
   std::shared_ptr<Socket> peer_;  // Until this end closes or breaks.
   const Network* sender_ = nullptr;
   const Annex* annex_ = nullptr;
@@ -106,7 +111,9 @@ class Network::Stream final : public io::Stream {
   void PauseReceiving(bool paused) override { socket_->PauseReceiving(paused); }
   void Detach() override { socket_->Detach(); }
   void Attach(io::Annex* annex) override { socket_->Attach(dynamic_cast<Annex*>(annex)); }
+  void MoveTo(LoopNumber loop) { socket_->MoveTo(loop); }
   void Write(Bytes bytes) override {
+    socket_->CheckLoop();
     if (!runtime_.ending() && !bytes.empty()) socket_->Write(std::move(bytes));
   }
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
@@ -121,8 +128,8 @@ class Network::Stream final : public io::Stream {
 };
 
 void Network::Socket::Later(Duration delay, std::function<void(Socket&)> action) {
-  home_.runtime_.After(delay,
-                       [self = shared_from_this(), action = std::move(action)] { action(*self); });
+  home_.runtime_.AfterOn(
+      loop_, delay, [self = shared_from_this(), action = std::move(action)] { action(*self); });
 }
 
 void Network::Socket::Connect(const Address& address, io::Audience audience, Duration deadline) {
@@ -145,7 +152,7 @@ void Network::Socket::Connect(const Address& address, io::Audience audience, Dur
 }
 
 void Network::Socket::Join(const Fabric::Port& port) {
-  peer_ = port.machine->NewSocket();
+  peer_ = port.machine->NewSocket(port.loop);
   peer_->peer_ = shared_from_this();
   peer_->sender_ = &home_;
   sender_ = port.machine;
@@ -168,6 +175,11 @@ void Network::Socket::Detach() {
   annex_ = nullptr;
   receiver_ = nullptr;
   paused_ = false;
+}
+
+// Events that were set for the loop before no longer count.
+void Network::Socket::MoveTo(LoopNumber loop) {
+  if (std::exchange(loop_, loop) != loop) expecting_ = false;
 }
 
 void Network::Socket::PauseReceiving(bool paused) {
@@ -278,8 +290,10 @@ void Network::Socket::Break(Duration delay, std::string why) {
 void Network::Socket::Expect() {
   if (expecting_ || receiver_ == nullptr || paused_ || inbound_.empty()) return;
   expecting_ = true;
-  home_.runtime_.After(std::max(inbound_.front().arrives - timeline().now(), stuck_for()),
-                       [self = shared_from_this()] { self->Receive(); });
+  home_.runtime_.AfterOn(loop_, std::max(inbound_.front().arrives - timeline().now(), stuck_for()),
+                         [self = shared_from_this(), loop = loop_] {
+                           if (self->loop_ == loop) self->Receive();
+                         });
 }
 
 void Network::Socket::Receive() {
@@ -326,38 +340,47 @@ Bytes Network::Socket::TakeArrived() {
 
 void Network::Socket::NoteProgress() {
   if (!blocked_ || unsent_bytes() > 0) return;
-  Later(Lag(), [](Socket& self) {
-    if (self.receiver_ == nullptr || self.unsent_bytes() > 0) return;
+  Later(Lag(), [loop = loop_](Socket& self) {
+    if (self.loop_ != loop || self.receiver_ == nullptr || self.unsent_bytes() > 0) return;
     if (std::exchange(self.blocked_, false)) self.receiver_->OnDrained();
   });
 }
 
-Result<std::unique_ptr<io::Listener>> Network::Listen(const Address& address, io::Audience audience,
-                                                      Accept accept) {
+Result<std::unique_ptr<io::Listener>> Network::ListenOn(LoopNumber loop, const Address& address,
+                                                        io::Audience audience, Accept accept) {
   powered_ = true;
   Fabric::Port& port = fabric_.ports[address];
   if (!port.accept.expired()) {
     return Fail(ErrorKind::kSystem, "cannot listen on {}: Address already in use", address);
   }
   auto shared = std::make_shared<Accept>(std::move(accept));
-  port = {this, audience, shared};
+  port = {this, audience, shared, loop};
   return std::make_unique<Listener>(std::move(shared));
 }
 
-std::unique_ptr<io::Stream> Network::Dial(const Address& address, io::Audience audience) {
+std::unique_ptr<io::Stream> Network::DialFrom(LoopNumber loop, const Address& address,
+                                              io::Audience audience) {
   powered_ = true;
-  std::shared_ptr<Socket> socket = NewSocket();
+  std::shared_ptr<Socket> socket = NewSocket(loop);
   Timeline& timeline = runtime_.timeline();
-  runtime_.After(conditions_.latency.Draw(timeline.random()),
-                 [=, deadline = timeline.now() + kGiveUpAfter] {
-                   socket->Connect(address, audience, deadline);
-                 });
+  runtime_.AfterOn(loop, conditions_.latency.Draw(timeline.random()),
+                   [=, deadline = timeline.now() + kGiveUpAfter] {
+                     socket->Connect(address, audience, deadline);
+                   });
   return std::make_unique<Stream>(runtime_, std::move(socket));
 }
 
-std::shared_ptr<Network::Socket> Network::NewSocket() {
+void Network::AdoptOn(LoopNumber loop, io::Stream& stream) {
+  dynamic_cast<Stream&>(stream).MoveTo(loop);
+}
+
+Result<std::unique_ptr<io::Loops>> Network::OpenLoops(std::size_t count) {
+  return sim::OpenLoops(runtime_, *this, count);
+}
+
+std::shared_ptr<Network::Socket> Network::NewSocket(LoopNumber loop) {
   std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
-  auto socket = std::make_shared<Socket>(*this);
+  auto socket = std::make_shared<Socket>(*this, loop);
   sockets_.push_back(socket);
   return socket;
 }

@@ -20,6 +20,7 @@ struct Fabric {
     Network* machine = nullptr;
     io::Audience audience{};
     std::weak_ptr<io::Network::Accept> accept;
+    LoopNumber loop = 0;
   };
 
   std::map<Address, Port> ports;
@@ -47,10 +48,24 @@ class Network final : public io::Network {
   }
 
   Result<std::unique_ptr<io::Listener>> Listen(const Address& address, io::Audience audience,
-                                               Accept accept) override;
-  std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override;
-  Result<std::unique_ptr<io::Annex>> OpenAnnex() override {
-    return std::make_unique<Annex>(runtime_, annexes_);
+                                               Accept accept) override {
+    return ListenOn(0, address, audience, std::move(accept));
+  }
+  std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override {
+    return DialFrom(0, address, audience);
+  }
+  void Adopt(io::Stream& stream) override { AdoptOn(0, stream); }
+  Result<std::unique_ptr<io::Loops>> OpenLoops(std::size_t count) override;
+  Result<std::unique_ptr<io::Annex>> OpenAnnex() override { return OpenAnnexOf(0, runtime_); }
+
+  // The same, for any of the machine's loops.
+  Result<std::unique_ptr<io::Listener>> ListenOn(LoopNumber loop, const Address& address,
+                                                 io::Audience audience, Accept accept);
+  std::unique_ptr<io::Stream> DialFrom(LoopNumber loop, const Address& address,
+                                       io::Audience audience);
+  static void AdoptOn(LoopNumber loop, io::Stream& stream);
+  std::unique_ptr<io::Annex> OpenAnnexOf(LoopNumber loop, io::Runtime& runtime) {
+    return std::make_unique<Annex>(runtime_, loop, runtime, annexes_);
   }
 
   [[nodiscard]] const std::vector<Annex*>& annexes() const { return annexes_; }
@@ -83,7 +98,7 @@ class Network final : public io::Network {
   [[nodiscard]] bool Reaches(const Network& to) const {
     return to.powered_ && !cut_to_.contains(&to);
   }
-  std::shared_ptr<Socket> NewSocket();
+  std::shared_ptr<Socket> NewSocket(LoopNumber loop);
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
   void BreakConnections(double chance, bool heard_here, bool heard_there,
                         const Network* with = nullptr);

@@ -11,6 +11,7 @@ constexpr Latency kComputeLatency{20us, 500us};
 }  // namespace
 
 Runtime::Runtime(Timeline& timeline) : timeline_(timeline), random_(timeline.random().Next()) {
+  loop(0);
   ResetBootClock();
 }
 
@@ -34,27 +35,45 @@ void Runtime::SetLoad(double load) {
   load_ = load;
 }
 
-io::Runtime::TimerId Runtime::Schedule(Duration delay, Callback callback) {
+Runtime::Loop& Runtime::loop(LoopNumber number) {
+  while (loops_.size() <= number)
+    loops_.push_back({{.loop = id(loop_count()), .paused = paused()}});
+  return loops_[number];
+}
+
+io::Runtime::TimerId Runtime::ScheduleOn(LoopNumber loop, Duration delay, Callback callback) {
+  CheckOnLoop(id(loop));
   // Rounded up, so that no timer fires early by this machine's clock.
   if (drift_ != 0 && delay > 0us && delay < 24h * 365) delay = Scale(delay, 1 / (1 + drift_)) + 2us;
   // Even a turn of the loop takes time, or a task that only yields would stop the world.
-  return TimerId{timeline_.SetTimer(std::max(delay, 1us), std::move(callback), actor_)};
+  return TimerId{timeline_.SetTimer(std::max(delay, 1us), std::move(callback), this->loop(loop))};
 }
 
-void Runtime::Cancel(TimerId timer) { timeline_.Cancel(static_cast<Timeline::EventId>(timer)); }
-
-void Runtime::Compute(Callback work, Callback done) {
-  After(kComputeLatency.Draw(timeline_.random()), [work = std::move(work), done = std::move(done)] {
-    work();
-    done();
-  });
+void Runtime::CancelOn(LoopNumber loop, TimerId timer) {
+  CheckOnLoop(id(loop));
+  timeline_.Cancel(static_cast<Timeline::EventId>(timer));
 }
 
-void Runtime::TimeLap(Duration rest, Duration work, std::function<void(Duration)> done) {
-  const auto finish = [this, due = timeline_.now() + rest + work, done = std::move(done)] {
-    After(0us, std::bind_front(done, timeline_.now() - due));
+void Runtime::ComputeFor(LoopNumber loop, Callback work, Callback done) {
+  CheckOnLoop(id(loop));
+  AfterOn(loop, kComputeLatency.Draw(timeline_.random()),
+          [work = std::move(work), done = std::move(done)] {
+            work();
+            done();
+          });
+}
+
+void Runtime::TimeLapFor(LoopNumber loop, Duration rest, Duration work,
+                         std::function<void(Duration)> done) {
+  const auto finish = [this, loop, due = timeline_.now() + rest + work, done = std::move(done)] {
+    AfterOn(loop, 0us, std::bind_front(done, timeline_.now() - due));
   };
   timeline_.After(rest + work, finish, &threads_);
+}
+
+void Runtime::Pause() {
+  threads_.paused = true;
+  for (Loop& loop : loops_) loop.paused = true;
 }
 
 void Runtime::PauseWithClocks(bool wall_too) {
@@ -71,21 +90,24 @@ void Runtime::RestartClocks() {
   marked_at_ += lost;
   stood_still_for_ += lost;
   if (wall_still_) clock_error_ -= lost;
-  timeline_.PutOffTimers(actor_, lost);
+  for (Loop& loop : loops_) timeline_.PutOffTimers(loop, lost);
 }
 
 void Runtime::Resume() {
   RestartClocks();
   timeline_.Resume(threads_);
-  if (!working_) timeline_.Resume(actor_);
+  for (Loop& loop : loops_) {
+    if (!loop.working) timeline_.Resume(loop);
+  }
 }
 
-void Runtime::Work(Duration length) {
-  if (paused() || working_) return;
-  working_ = actor_.paused = true;
-  const auto finish = [this] {
-    working_ = false;
-    timeline_.Resume(actor_);
+void Runtime::Work(Duration length, LoopNumber loop) {
+  Loop& busy = this->loop(loop);
+  if (paused() || busy.working) return;
+  busy.working = busy.paused = true;
+  const auto finish = [this, &busy] {
+    busy.working = false;
+    timeline_.Resume(busy);
   };
   timeline_.After(length, finish, &threads_);
 }
@@ -96,18 +118,20 @@ void Runtime::SetDrift(double drift) {
   drift_ = drift;
 }
 
-void Runtime::After(Duration delay, Callback callback) {
-  timeline_.After(delay, std::move(callback), &actor_);
+void Runtime::AfterOn(LoopNumber loop, Duration delay, Callback callback) {
+  timeline_.After(delay, std::move(callback), &this->loop(loop));
 }
 
 void Runtime::EndProcess(const Callback& destroy) {
   RestartClocks();
   ending_ = true;
   destroy();
-  timeline_.CancelAll(&actor_);
-  timeline_.CancelAll(&threads_);
-  actor_ = threads_ = {};
-  working_ = false;
+  timeline_.CancelAll([this](const Timeline::Actor* actor) {
+    return actor == &threads_ || (actor != nullptr && actor->loop.node == node_);
+  });
+  threads_ = {};
+  loops_.resize(1);
+  loops_.front() = {{.loop = id()}};
   ending_ = false;
 }
 

@@ -52,12 +52,12 @@ void Timeline::Cancel(EventId event) {
   if (Slot* slot = Find(event)) Release(*slot);
 }
 
-void Timeline::CancelAll(const Actor* actor) {
+void Timeline::CancelAll(const std::function<bool(const Actor*)>& of) {
   std::vector<Callback> cancelled;
   do {
     cancelled.clear();
     for (Slot& slot : slots_) {
-      if (slot.callback && slot.actor == actor) cancelled.push_back(Release(slot));
+      if (slot.callback && of(slot.actor)) cancelled.push_back(Release(slot));
     }
   } while (!cancelled.empty());
 }
@@ -104,6 +104,7 @@ bool Timeline::Step(Duration limit) {
     now_ = due.time;
     ++events_run_;
     acting_ = slot->actor;
+    const OnLoop on(acting_ != nullptr ? acting_->loop : LoopId{});
     std::invoke(Release(*slot));
     RunReady();
     acting_ = nullptr;

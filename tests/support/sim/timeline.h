@@ -6,6 +6,7 @@
 #include <queue>
 #include <vector>
 
+#include "base/loop_id.h"
 #include "base/random.h"
 #include "base/time.h"
 
@@ -23,6 +24,9 @@ struct Latency {
   }
 };
 
+// From one loop to another. Now and then a thread has to wait for a core.
+inline constexpr Latency kWakeLatency{2us, 60us, 0.01, 5ms};
+
 class Timeline {
  public:
   using Callback = std::function<void()>;
@@ -30,6 +34,7 @@ class Timeline {
 
   // Whose events they are. Those that fall due while it is paused wait for Resume.
   struct Actor {
+    LoopId loop;
     bool paused = false;
     std::vector<EventId> held;
   };
@@ -43,12 +48,14 @@ class Timeline {
   [[nodiscard]] const Actor* acting() const { return acting_; }
   [[nodiscard]] std::uint64_t events_run() const { return events_run_; }
 
+  [[nodiscard]] std::uint32_t NewNode() { return ++nodes_; }
+
   // Events due at the same time run in the order that they were added.
   EventId After(Duration delay, Callback callback, Actor* actor = nullptr);
   // Likewise, but after a pause timers keep their order, and other events come in any.
   EventId SetTimer(Duration delay, Callback callback, Actor& actor);
   void Cancel(EventId event);
-  void CancelAll(const Actor* actor);
+  void CancelAll(const std::function<bool(const Actor*)>& of);
   void Resume(Actor& actor);
   // For an actor that is paused, and whose clock has stood still for that long.
   void PutOffTimers(Actor& actor, Duration by);
@@ -83,6 +90,7 @@ class Timeline {
   Duration now_{};
   Random random_;
   const Actor* acting_ = nullptr;
+  std::uint32_t nodes_ = 0;
   std::uint64_t events_added_ = 0;
   std::uint64_t events_run_ = 0;
   std::vector<Slot> slots_;

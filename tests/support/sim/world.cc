@@ -33,7 +33,7 @@ World::World(std::uint64_t seed) : timeline_(seed) { SeedSecrets(seed); }
 
 World::~World() {
   for (Machine& machine : machines_) machine.Kill();
-  timeline_.CancelAll(nullptr);
+  timeline_.CancelAll([](const Timeline::Actor* actor) { return actor == nullptr; });
 }
 
 Machine& World::AddMachine(std::string name) {

@@ -43,11 +43,15 @@ class Machine {
   // Makes an object, or a task, part of the machine's process until that ends.
   template <class T, class... Args>
   T& Start(Args&&... args) {
+    const OnLoop on(runtime_.id());
     auto object = std::make_shared<T>(std::forward<Args>(args)...);
     objects_.push_back(object);
     return *object;
   }
-  void Spawn(Task<> task) { tasks_.Spawn(std::move(task)); }
+  void Spawn(Task<> task) {
+    const OnLoop on(runtime_.id());
+    tasks_.Spawn(std::move(task));
+  }
   [[nodiscard]] bool running() const { return !objects_.empty() || !tasks_.empty(); }
 
   // Both end the process, and what its destructors try to do has no effect. Neither is for the
