@@ -6,8 +6,9 @@
 
 namespace neap::replication {
 
-Commons::Commons(Services given, std::function<bool()> muted)
+Commons::Commons(Replicas& replicas, Services given, std::function<bool()> muted)
     : services(std::move(given)),
+      shards(replicas),
       started(services.runtime.Now()),
       links(services.self, services.runtime, services.network, services.directory, last_beat,
             std::move(muted)),

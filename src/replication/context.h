@@ -19,6 +19,7 @@
 #include "replication/links.h"
 #include "replication/neighbours.h"
 #include "replication/reclaimer.h"
+#include "replication/shards.h"
 #include "rpc/dialer.h"
 
 namespace neap::replication {
@@ -56,12 +57,13 @@ struct Services {
 
 struct Context;
 
-// What replication keeps once for the whole host.
+// What replication keeps once on each loop.
 struct Commons {
   // While `muted` returns true, every link is down.
-  Commons(Services given, std::function<bool()> muted);
+  Commons(Replicas& replicas, Services given, std::function<bool()> muted);
 
   Services services;
+  Shards shards;
   Uptime started;
   Counters counters;
   Beat last_beat = 0;

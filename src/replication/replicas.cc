@@ -60,7 +60,7 @@ Task<bool> LackedByWholeCatalog(catalog::Catalog& catalog, DbId id) {
 
 Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limits limits)
     : limits_(limits),
-      commons_(std::move(services), [this] { return AllStalled(); }),
+      commons_(*this, std::move(services), [this] { return AllStalled(); }),
       context_(Furnish(shelves_, *this, commons_, folders, limits.log_bytes)),
       sessions_(context_.runtime, context_.links.clock(), ConditionsOf(shelves_),
                 [this] { return AllStalled(); }),

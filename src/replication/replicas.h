@@ -56,6 +56,7 @@ class Replicas {
   [[nodiscard]] bool listed() const { return listed_; }
   // Whether, besides, no record is waiting to be corrected for what the disks have.
   [[nodiscard]] bool Accounted() const;
+  [[nodiscard]] const Shards& shards() const { return commons_.shards; }
   [[nodiscard]] const Sessions& sessions() const { return sessions_; }
   // The first folder's, which will do for whatever concerns the whole host.
   [[nodiscard]] Context& context() { return shelves_.front().context(); }
