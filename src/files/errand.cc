@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/pages.h"
 #include "base/rare.h"
+#include "files/errands_port.h"
 
 namespace neap::files {
 namespace {
@@ -36,9 +37,7 @@ Task<Result<>> Errand::Reserve() {
   if (!reserved && reserved.error().kind == ErrorKind::kUnavailable &&
       terms_.purpose == Purpose::kJob) {
     // Work that has the room must not take so long that this job is late.
-    for (Errand& other : errands_.errands_) {
-      if (other.room_.bytes() > 0) other.Hasten(time_left() / 2);
-    }
+    errands_.HastenHoldersOfRoom(time_left() / 2);
   }
   const Uptime now = errands_.runtime_.Now();
   if (reserved || reserved.error().kind != ErrorKind::kSystem || terms_.purpose != Purpose::kJob ||
@@ -138,6 +137,23 @@ Errands::Errands(io::Runtime& runtime, io::Disk& disk, std::size_t piece_bytes)
       space_(runtime, disk),
       disk_(runtime, disk, pace_, space_),
       shredder_(runtime, disk_, pace_, space_) {}
+
+Errands::~Errands() = default;
+
+void Errands::Join(io::Loop& loop, Errands& main) {
+  port_ = std::make_unique<ErrandsPort>(*this, loop, main);
+}
+
+void Errands::HastenHoldersOfRoom(Duration within) {
+  if (port_) return port_->HastenHoldersOfRoom(within);
+  hub_ ? hub_->HastenHoldersOfRoom(within) : HastenOwnHoldersOfRoom(within);
+}
+
+void Errands::HastenOwnHoldersOfRoom(Duration within) {
+  for (Errand& errand : errands_) {
+    if (errand.room_.bytes() > 0) errand.Hasten(within);
+  }
+}
 
 ErrandRef Errands::Begin(const Terms& terms) {
   auto errand = std::make_shared<Errand>(*this, terms);

@@ -23,6 +23,10 @@
 #include "files/shredder.h"
 #include "files/space.h"
 
+namespace neap::io {
+class Loop;
+}
+
 namespace neap::files {
 
 struct Terms {
@@ -57,6 +61,7 @@ struct Unhurried {
 };
 
 class Errands;
+class ErrandsHub;
 
 // Its tasks may run side by side. It may outlive its Errands, though they may not.
 class Errand : public internal::Linked {
@@ -92,6 +97,7 @@ class Errand : public internal::Linked {
 
  private:
   friend class Errands;
+  class ErrandsHub;
 
   [[nodiscard]] bool paced() const;
   Task<> Turn(Duration base_time);
@@ -112,6 +118,11 @@ using ErrandRef = std::shared_ptr<Errand>;
 class Errands {
  public:
   Errands(io::Runtime& runtime, io::Disk& disk, std::size_t piece_bytes = kPieceBytes);
+  ~Errands();
+
+  // For a shard, on its `loop`, before any errand. From now on it shares the folder's room and pace
+  // with the others, through `main`. Both last until the loops are stopped.
+  void Join(io::Loop& loop, Errands& main);
 
   [[nodiscard]] ErrandRef Begin(const Terms& terms);
   // How long the unhurried errands that are under way need at their pace. It is zero while no
@@ -134,6 +145,11 @@ class Errands {
 
  private:
   friend class Errand;
+  friend class ErrandsHub;
+  friend class ErrandsPort;
+
+  void HastenHoldersOfRoom(Duration within);
+  void HastenOwnHoldersOfRoom(Duration within);
 
   io::Runtime& runtime_;
   Pace pace_;
@@ -142,6 +158,8 @@ class Errands {
   Shredder shredder_;
   Uptime next_gamble_;
   internal::LinkedList<Errand> errands_;
+  std::unique_ptr<ErrandsHub> hub_;
+  std::unique_ptr<ErrandsPort> port_;
 };
 
 }  // namespace neap::files

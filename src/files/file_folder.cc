@@ -42,17 +42,25 @@ FileFolder::~FileFolder() {
   for (const auto& [key, file] : files_) file->folder_ = nullptr;
 }
 
-Task<Result<std::vector<FileRef>>> FileFolder::Open() {
+Task<Result<std::vector<Listed>>> FileFolder::List() {
   NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await OpenFolder(disk_, path_));
-  std::vector<FileRef> found;
+  std::vector<Listed> files;
   for (const io::FolderEntry& entry : entries) {
-    const auto name = ParseName<2>(entry.name);
-    if (!name) continue;
-    found.push_back(Add(DbId{name->front()}, FileId{name->back()}, Instant{}));
-    found.back()->copies_ = 1;
-    MarkSound(*found.back(), entry.size_bytes);
+    if (const auto name = ParseName<2>(entry.name))
+      files.push_back({DbId{name->front()}, FileId{name->back()}, entry.size_bytes});
   }
-  co_return found;
+  co_return files;
+}
+
+std::vector<FileRef> FileFolder::Adopt(const std::vector<Listed>& files, Stretch own) {
+  own_ = own;
+  std::vector<FileRef> found;
+  for (const Listed& file : files) {
+    found.push_back(Add(file.db, file.id, Instant{}));
+    found.back()->copies_ = 1;
+    MarkSound(*found.back(), file.size_bytes);
+  }
+  return found;
 }
 
 std::string FileFolder::PathOf(DbId db, FileId id) const {
@@ -82,6 +90,7 @@ Task<FileRef> FileFolder::Claim(DbId db, FileId id, Instant floor) {
 
 // The folder owns the StoredFile until it is off the disk. Refs have a count of their own.
 FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
+  NEAP_CHECK(Owns(db));  // Letting go of it would remove another shard's file.
   auto file = std::make_shared<StoredFile>(*this, db, id, floor);
   files_.emplace(Key(db, id), file);
   MoveFloor(db, std::nullopt, floor);
@@ -94,6 +103,7 @@ FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
 }
 
 std::optional<Instant> FileFolder::Floor(DbId db) const {
+  NEAP_CHECK(Owns(db));
   const auto least = floors_.lower_bound({db, Instant::min()});
   if (least == floors_.end() || least->first != db) return std::nullopt;
   return least->second;

@@ -13,11 +13,18 @@
 #include <utility>
 #include <vector>
 
+#include "base/stretch.h"
 #include "files/errand.h"
 #include "files/stored_file.h"
 #include "io/runtime.h"
 
 namespace neap::files {
+
+struct Listed {
+  DbId db{};
+  FileId id{};
+  std::uint64_t size_bytes = 0;
+};
 
 class FileFolder {
  public:
@@ -39,7 +46,11 @@ class FileFolder {
   FileFolder& operator=(const FileFolder&) = delete;
   ~FileFolder();
 
-  Task<Result<std::vector<FileRef>>> Open();
+  // See FileStore.
+  Task<Result<std::vector<Listed>>> List();
+  [[nodiscard]] std::vector<FileRef> Adopt(const std::vector<Listed>& files, Stretch own);
+  [[nodiscard]] bool Owns(DbId db) const { return own_.Owns(db); }
+
   [[nodiscard]] io::Runtime& runtime() { return runtime_; }
   [[nodiscard]] Errands& errands() { return errands_; }
   [[nodiscard]] std::string PathOf(DbId db, FileId id) const;
@@ -107,6 +118,7 @@ class FileFolder {
   io::Disk& disk_;
   std::string path_;
   std::size_t max_open_files_;
+  Stretch own_;
 
   std::map<Key, std::shared_ptr<StoredFile>> files_;
   // Of those that have one. Every edit asks for the least, and a database may have many thousands.

@@ -23,6 +23,9 @@ constexpr Duration kStuckCall = 5s;
 // Others are doubted again by the next fetch that meets them.
 constexpr std::size_t kMostRechecks = 64;
 
+// Having no copy would count as evidence that the file is lost.
+Failure OnAnotherShard() { return Fail(ErrorKind::kUnavailable, "another shard would have it"); }
+
 Task<Result<Bytes>> ReadPastEnd(FileFolder& folder, StoredFile& file) {
   NEAP_CO_LET(const auto descriptor, co_await folder.Descriptor(file));
   co_return co_await descriptor->Read(file.size_bytes(), 1, io::Lane::kBulk);
@@ -37,11 +40,16 @@ FileStore::FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network,
       fetcher_(runtime, network, folder_),
       recipes_(options.recipe_bytes) {}
 
-Task<Result<std::map<DbId, std::vector<FileRef>>>> FileStore::Open() {
-  NEAP_CO_LET(std::vector<FileRef> files, co_await folder_.Open());
-  std::map<DbId, std::vector<FileRef>> by_database;
-  for (FileRef& file : files) by_database[file->db()].push_back(std::move(file));
-  co_return by_database;
+Task<Result<FileStore::Found>> FileStore::Open() {
+  NEAP_CO_LET(const std::vector<Listed> files, co_await List());
+  co_return Adopt(files, {});
+}
+
+FileStore::Found FileStore::Adopt(const std::vector<Listed>& files, Stretch own) {
+  Found by_database;
+  for (FileRef& file : folder_.Adopt(files, own))
+    by_database[file->db()].push_back(std::move(file));
+  return by_database;
 }
 
 void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(DbId)>& store_of) {
@@ -53,7 +61,9 @@ void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(Db
         co_return store_of(request.db).recipes_.Serve(request);
       });
   handlers.On<ReadRemains>([store_of](rpc::Channel&, ReadRemains request) -> Task<Result<Bytes>> {
-    const FileRef file = store_of(request.db).FindEvenIfDamaged(request.db, request.file);
+    const FileStore& store = store_of(request.db);
+    if (!store.folder_.Owns(request.db)) co_return OnAnotherShard();
+    const FileRef file = store.FindEvenIfDamaged(request.db, request.file);
     if (!file) co_return Bytes();
     if (request.insist) file->Insist();
     co_return co_await file->ReadRemains(request.offset,
@@ -70,6 +80,7 @@ void FileStore::Serve(rpc::Handlers& handlers, const std::function<FileStore&(Db
 }
 
 Task<Result<Bytes>> FileStore::ServeChunk(ReadChunk request) {
+  if (!folder_.Owns(request.db)) co_return OnAnotherShard();
   // The peer would wait long, and its files from this host's other folders behind this one.
   if (const auto [prompt, bulk] = errands_.disk().OldestCalls();
       std::max(prompt, bulk) > kStuckCall) {

@@ -37,7 +37,12 @@ class FileStore {
   FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
 
   // Comes first. Returns what is on disk, with the floor Instant{}. Half-written files go.
-  Task<Result<std::map<DbId, std::vector<FileRef>>>> Open();
+  using Found = std::map<DbId, std::vector<FileRef>>;
+  Task<Result<Found>> Open();
+  // The same in two steps, for the stores of several shards that share a folder. One lists it, and
+  // then each adopts the files of its `own` databases. It never touches or speaks for any other's.
+  Task<Result<std::vector<Listed>>> List() { return folder_.List(); }
+  [[nodiscard]] Found Adopt(const std::vector<Listed>& files, Stretch own);
   // Lets peers fetch.
   void Serve(rpc::Handlers& handlers) {
     Serve(handlers, [this](DbId) -> FileStore& { return *this; });

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "files/errands_port.h"
+
 namespace neap::files {
 namespace {
 
@@ -67,6 +69,7 @@ Duration Pace::BaseTime(Work work, std::uint64_t bytes) const {
 }
 
 double Pace::Speed(Priority priority) const {
+  if (port_ != nullptr) return followed_.speeds.at(static_cast<std::size_t>(priority));
   return std::max(rule_.speed(priority), priority == Priority::kRoutine ? needed_speed_ : 0);
 }
 
@@ -98,12 +101,20 @@ void Pace::OnTenant(std::uint64_t written_bytes, DbId db) {
   const Uptime now = runtime_.Now();
   active_until_ = now + kTenantsExpected;
   if (std::exchange(last_tenant_, db) != db) shared_until_ = active_until_;
+  if (port_ != nullptr) {
+    unreported_.last_tenant = db;
+    unreported_.written_bytes += written_bytes;
+    port_->OnActivity();
+  }
   if (written_bytes == 0) return;
   recent_bytes_ = RecentBytes(now) + static_cast<double>(written_bytes);
   last_write_ = now;
 }
 
-void Pace::OnLateJob() { pressed_until_ = runtime_.Now() + kLateJobsExpected; }
+void Pace::OnLateJob() {
+  pressed_until_ = runtime_.Now() + kLateJobsExpected;
+  if (port_ != nullptr) port_->OnActivity();
+}
 
 double Pace::RecentBytes(Uptime now) const {
   return recent_bytes_ * std::exp(-ToSeconds(now - last_write_) / ToSeconds(kWritesRemembered));
@@ -121,11 +132,16 @@ Duration Pace::AdvanceWindow() {
 
 void Pace::OnWait(Wait wait, Duration taken) {
   if (!tenants_active()) return;  // The work is going flat out.
+  if (port_ != nullptr) {
+    unreported_.waits.emplace_back(wait, taken);
+    return port_->OnActivity();
+  }
   const Duration passed = AdvanceWindow();
   if (!resting_ || passed > kSettling) rule_.OnWait(wait, taken);
 }
 
 Task<> Pace::Turn(Duration base_time, Uptime latest, Priority priority) {
+  if (port_ != nullptr) co_return co_await port_->Turn(base_time, latest, priority);
   Line& line = lines_.at(static_cast<std::size_t>(priority));
   Uptime now = runtime_.Now();
   latest = std::min(latest, now + kLongestWait);
@@ -148,12 +164,48 @@ Task<> Pace::Turn(Duration base_time, Uptime latest, Priority priority) {
 }
 
 void Pace::OnUnpaced(Duration base_time, Priority priority) {
+  if (port_ != nullptr) {
+    unreported_.unpaced.at(static_cast<std::size_t>(priority)) += base_time;
+    return port_->OnActivity();
+  }
   AdvanceWindow();
   rule_.OnWork(priority, base_time);
 }
 
 bool Pace::overdrawn() const {
   return tenants_active() && lines_.front().earned_at - runtime_.Now() > kOverdraft;
+}
+
+Pace::Activity Pace::TakeActivity() {
+  unreported_.pressed_until = pressed_until_;
+  unreported_.shared_until = shared_until_;
+  return std::exchange(unreported_, {});
+}
+
+void Pace::Add(const Activity& activity) {
+  if (activity.last_tenant) OnTenant(activity.written_bytes, *activity.last_tenant);
+  for (const auto& [wait, taken] : activity.waits) OnWait(wait, taken);
+  for (std::size_t i = 0; i < kPriorities; ++i) {
+    if (activity.unpaced.at(i) > 0us) OnUnpaced(activity.unpaced.at(i), static_cast<Priority>(i));
+  }
+  pressed_until_ = std::max(pressed_until_, activity.pressed_until);
+  shared_until_ = std::max(shared_until_, activity.shared_until);
+}
+
+Pace::State Pace::state() const {
+  return {active_until_,
+          pressed_until_,
+          shared_until_,
+          lines_.front().earned_at,
+          {Speed(Priority::kRoutine), Speed(Priority::kCopy), Speed(Priority::kRepair)}};
+}
+
+void Pace::Follow(const State& state) {
+  followed_ = state;
+  active_until_ = std::max(active_until_, state.active_until);
+  pressed_until_ = std::max(pressed_until_, state.pressed_until);
+  shared_until_ = std::max(shared_until_, state.shared_until);
+  lines_.front().earned_at = state.earned_at;
 }
 
 }  // namespace neap::files

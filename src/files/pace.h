@@ -8,12 +8,17 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/ids.h"
 #include "files/pace_rule.h"
 #include "io/runtime.h"
 
 namespace neap::files {
+
+class ErrandsPort;
 
 enum class Work : std::uint8_t { kRead, kWrite, kSend, kFree };
 
@@ -58,12 +63,37 @@ class Pace {
   void OnUnpaced(Duration base_time, Priority priority);
 
  private:
+  friend class ErrandsHub;
+  friend class ErrandsPort;
+
+  // What a shard's has been told since it last reported.
+  struct Activity {
+    std::optional<DbId> last_tenant;
+    std::uint64_t written_bytes = 0;
+    std::vector<std::pair<Wait, Duration>> waits;
+    std::array<Duration, kPriorities> unpaced{};
+    Uptime pressed_until;
+    Uptime shared_until;
+  };
+  // What the main loop's has made of all of those.
+  struct State {
+    Uptime active_until;
+    Uptime pressed_until;
+    Uptime shared_until;
+    Uptime earned_at;
+    std::array<double, kPriorities> speeds{1, 1, 1};
+  };
   struct Waiter;
   struct Line {
     Uptime next_turn;
     Uptime earned_at;  // When the turns so far would have ended at its pace.
     internal::LinkedList<internal::Linked> waiters;
   };
+
+  [[nodiscard]] Activity TakeActivity();
+  void Add(const Activity& activity);
+  [[nodiscard]] State state() const;
+  void Follow(const State& state);
 
   [[nodiscard]] double RecentBytes(Uptime now) const;
   // Returns how much of the present window has passed.
@@ -82,6 +112,11 @@ class Pace {
   std::int64_t window_ = 0;
   bool resting_ = false;
   std::array<Line, kPriorities> lines_;
+
+  // On a shard that has a loop of its own. See files/errands_port.h.
+  ErrandsPort* port_ = nullptr;
+  Activity unreported_;
+  State followed_;
 };
 
 }  // namespace neap::files

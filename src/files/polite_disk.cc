@@ -2,7 +2,17 @@
 
 #include <utility>
 
+#include "files/errands_port.h"
+
 namespace neap::files {
+
+template <class Start>
+std::invoke_result_t<Start&, io::Disk&> PoliteDisk::InLine(Start start) {
+  if (!defers()) return line_.Run(start(disk_));
+  return port_->OnMainDisk([start = std::move(start)](PoliteDisk& main) mutable {
+    return main.line_.Run(start(main.disk_));
+  });
+}
 
 // A write outlasts a caller that is cancelled, and holds this as it does the file inside. So
 // whoever waits for the last user of a file to let go waits for the write too.
@@ -19,14 +29,14 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
   }
   Task<Result<>> Write(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
     Count(offset + bytes.size());
-    return Queue(lane, file_->Write(offset, std::move(bytes), lane));
+    return Queue(&io::File::Write, offset, std::move(bytes), lane);
   }
   Task<Result<>> WriteAndSync(std::uint64_t offset, Bytes bytes, io::Lane lane) override {
     Count(offset + bytes.size());
-    return Queue(lane, file_->WriteAndSync(offset, std::move(bytes), lane));
+    return Queue(&io::File::WriteAndSync, offset, std::move(bytes), lane);
   }
   Task<std::uint64_t> Cut(std::uint64_t bytes) override {
-    return disk_.line_.Run(file_->Cut(bytes));
+    return disk_.InLine([file = file_, bytes](io::Disk&) { return file->Cut(bytes); });
   }
   Task<bool> Displaced() override { return file_->Displaced(); }
 
@@ -34,9 +44,15 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
   void Count(std::uint64_t end) {
     if (end > size_bytes_) disk_.space_.OnWrite(end - std::exchange(size_bytes_, end));
   }
-  Task<Result<>> Queue(io::Lane lane, Task<Result<>> write) {
-    if (lane == io::Lane::kCommit) return write;
-    return disk_.line_.Run(Outlast(shared_from_this(), std::move(write)));
+  Task<Result<>> Queue(decltype(&io::File::Write) write, std::uint64_t offset, Bytes bytes,
+                       io::Lane lane) {
+    auto start = [=, file = file_, bytes = std::move(bytes)](io::Disk&) {
+      return (*file.*write)(offset, bytes, lane);
+    };
+    if (lane == io::Lane::kCommit) return start(disk_.disk_);
+    // Only the main loop's answer shows that it has not begun the write, and will not.
+    if (disk_.defers()) return Outlast(shared_from_this(), disk_.InLine(std::move(start)));
+    return disk_.line_.Run(Outlast(shared_from_this(), start(disk_.disk_)));
   }
   static Task<Result<>> Outlast(std::shared_ptr<File> file, Task<Result<>> write) {
     const auto hold = [](std::shared_ptr<File> /*held*/, Task<> task) -> Task<> { co_await task; };
@@ -51,7 +67,8 @@ class PoliteDisk::File final : public io::File, public std::enable_shared_from_t
 };
 
 Task<Result<std::shared_ptr<io::File>>> PoliteDisk::Create(std::string path) {
-  NEAP_CO_LET(std::shared_ptr<io::File> file, co_await line_.Run(disk_.Create(std::move(path))));
+  NEAP_CO_LET(std::shared_ptr<io::File> file,
+              co_await InLine([path](io::Disk& disk) { return disk.Create(path); }));
   co_return std::make_shared<File>(*this, std::move(file));
 }
 
@@ -60,8 +77,23 @@ Task<Result<std::shared_ptr<io::File>>> PoliteDisk::Edit(std::string path) {
   co_return std::make_shared<File>(*this, std::move(file), UINT64_MAX);
 }
 
+Task<Result<>> PoliteDisk::Rename(std::string from, std::string to) {
+  return InLine([from, to](io::Disk& disk) { return disk.Rename(from, to); });
+}
+
+Task<Result<>> PoliteDisk::Link(std::string from, std::string to) {
+  return InLine([from, to](io::Disk& disk) { return disk.Link(from, to); });
+}
+
+Task<Result<>> PoliteDisk::Remove(std::string path) {
+  return InLine([path](io::Disk& disk) { return disk.Remove(path); });
+}
+
 // A sync that is under way may have missed the caller's change, so callers share the next one.
 Task<Result<>> PoliteDisk::SyncFolder(std::string path) {
+  if (port_ != nullptr)
+    co_return co_await port_->OnMainDisk(
+        [path](PoliteDisk& main) { return main.SyncFolder(path); });
   const Promise<Result<>> synced;
   const auto [folder, idle] = waiting_.try_emplace(path);
   folder->second.push_back(synced);

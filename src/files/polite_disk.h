@@ -16,7 +16,7 @@ namespace neap::files {
 class PoliteDisk final : public io::Disk {
  public:
   PoliteDisk(io::Runtime& runtime, io::Disk& disk, const Pace& pace, files::Space& space)
-      : disk_(disk), space_(space), line_(runtime, pace) {}
+      : disk_(disk), pace_(pace), space_(space), line_(runtime, pace) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override;
   Task<Result<std::shared_ptr<io::File>>> Open(std::string path) override {
@@ -26,15 +26,9 @@ class PoliteDisk final : public io::Disk {
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
     return disk_.ReadFiles(std::move(paths));
   }
-  Task<Result<>> Rename(std::string from, std::string to) override {
-    return line_.Run(disk_.Rename(std::move(from), std::move(to)));
-  }
-  Task<Result<>> Link(std::string from, std::string to) override {
-    return line_.Run(disk_.Link(std::move(from), std::move(to)));
-  }
-  Task<Result<>> Remove(std::string path) override {
-    return line_.Run(disk_.Remove(std::move(path)));
-  }
+  Task<Result<>> Rename(std::string from, std::string to) override;
+  Task<Result<>> Link(std::string from, std::string to) override;
+  Task<Result<>> Remove(std::string path) override;
   Task<Result<>> CreateFolder(std::string path) override {
     return disk_.CreateFolder(std::move(path));
   }
@@ -47,14 +41,23 @@ class PoliteDisk final : public io::Disk {
   [[nodiscard]] Oldest OldestCalls() const override { return disk_.OldestCalls(); }
 
  private:
+  friend class ErrandsPort;
+
   class File;
   using Callers = std::vector<Promise<Result<>>>;
 
+  // Whether the line to stand in is the main loop's.
+  [[nodiscard]] bool defers() const { return port_ != nullptr && pace_.spares_disk(); }
+  // Awaits `start(io::Disk&)` in its turn, with the disk inside, on whichever loop has the line.
+  template <class Start>
+  std::invoke_result_t<Start&, io::Disk&> InLine(Start start);
   Task<> SyncWhileWanted(std::string path);
   Task<Result<>> SyncFor(const std::string& path, Callers& callers);
 
   io::Disk& disk_;
+  const Pace& pace_;
   files::Space& space_;
+  ErrandsPort* port_ = nullptr;  // On a shard that has a loop of its own.
   SingleFile line_;
   std::map<std::string, Callers> waiting_;  // Has an entry for each folder that is being synced.
   Scope scope_;

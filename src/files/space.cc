@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "base/units.h"
+#include "files/errands_port.h"
 
 namespace neap::files {
 namespace {
@@ -43,11 +45,13 @@ constexpr std::uint64_t Less(std::uint64_t bytes, std::uint64_t taken) {
 }  // namespace
 
 void Space::Share::Set(std::uint64_t bytes) {
+  if (bytes != bytes_ && ledger_->port != nullptr) ledger_->port->OnSpaceUsed();
   (*ledger_).*sum_ += bytes - bytes_;
   if (std::exchange(bytes_, bytes) > 0 && bytes == 0) ledger_->changed.NotifyAll();
 }
 
 void Space::Watch(Needs needs, std::function<void()> changed) {
+  NEAP_CHECK(ledger_->port == nullptr);
   needs_ = std::move(needs);
   changed_ = std::move(changed);
   scope_.Spawn(KeepMeasuring());
@@ -78,13 +82,23 @@ std::uint64_t Space::RoomFor(Purpose purpose) const {
 }
 
 std::uint64_t Space::spare_bytes() const {
+  if (ledger_->port != nullptr) return followed_.spare_bytes;
   return Less(measured_.free_bytes + passing_when_measured_, reserve_bytes());
 }
 
 Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t bytes) {
+  ErrandsPort* const port = ledger_->port;
+  NEAP_CO_TRY(co_await (port != nullptr ? port->AwaitRoom(reservation.bytes_, purpose, bytes)
+                                        : AwaitRoom(reservation.bytes_, purpose, bytes)));
+  reservation.Set(reservation.bytes() + bytes);
+  co_return {};
+}
+
+Task<Result<>> Space::AwaitRoom(const std::uint64_t& held_bytes, Purpose purpose,
+                                std::uint64_t bytes) {
   const Uptime deadline = runtime_.Now() + kRoomPatience;
   const auto room_alone = [&] {
-    return Less(FreeBytes() + ledger_->passing_bytes, reservation.bytes() + KeptFrom(purpose));
+    return Less(FreeBytes() + ledger_->passing_bytes, held_bytes + KeptFrom(purpose));
   };
   // A job that takes this room may get tenants refused.
   const auto tenants_bytes = [&] {
@@ -94,7 +108,7 @@ Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t
     const std::uint64_t room = RoomFor(purpose);
     const std::uint64_t ample = bytes + tenants_bytes();
     if (room >= ample || room_alone() < ample || spare_bytes() == 0) return false;
-    if (ledger_->reserved_bytes > reservation.bytes()) return true;
+    if (ledger_->reserved_bytes > held_bytes) return true;
     // Passing bytes may stay for long, or be the job's own. So it waits for those only a while, and
     // not again for each piece that it writes.
     const bool turns_low = !low_ && room <= bytes + kLogMargin.Of(measured_);
@@ -119,12 +133,12 @@ Task<Result<>> Space::Reserve(Share& reservation, Purpose purpose, std::uint64_t
     co_await io::WaitAtMost(runtime_, kRoomPause, ledger_->changed);
     co_await Measure();
   }
-  reservation.Set(reservation.bytes() + bytes);
   co_return {};
 }
 
 void Space::OnWrite(std::uint64_t bytes) {
   written_bytes_ += bytes;
+  if (ledger_->port != nullptr) return ledger_->port->OnSpaceUsed();
   if (written_bytes_ > measure_after_bytes_) measure_wanted_.NotifyAll();
 }
 
@@ -174,7 +188,21 @@ Task<> Space::Measure() {
   low_ = low;
   spent_ = spent;
   ceiling_bytes_ = ceiling_bytes;
+  remeasured_.NotifyAll();
   if (changed) changed_();
+}
+
+Space::State Space::state() const {
+  return {measured_, low_, spent_, ceiling_bytes_, spare_bytes(), reserve_bytes(), refusals_};
+}
+
+void Space::Follow(const State& state) {
+  followed_ = state;
+  measured_ = state.measured;
+  low_ = state.low;
+  spent_ = state.spent;
+  ceiling_bytes_ = state.ceiling_bytes;
+  refusals_ = state.refusals;
 }
 
 Task<> Space::KeepMeasuring() {

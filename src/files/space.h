@@ -16,6 +16,8 @@
 
 namespace neap::files {
 
+class ErrandsPort;
+
 // What bytes are for. Each may use the room that is kept for it and for those after it.
 enum class Purpose : std::uint8_t {
   kLog,
@@ -30,6 +32,7 @@ class Space {
     std::uint64_t reserved_bytes = 0;
     std::uint64_t passing_bytes = 0;
     Signal changed;
+    ErrandsPort* port = nullptr;  // On a shard that has a loop of its own.
   };
 
  public:
@@ -54,6 +57,8 @@ class Space {
     void Set(std::uint64_t bytes);
 
    private:
+    friend class Space;
+
     std::shared_ptr<Ledger> ledger_;
     std::uint64_t Ledger::* sum_;
     std::uint64_t bytes_ = 0;
@@ -61,8 +66,8 @@ class Space {
 
   Space(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
 
-  // From now on it keeps low() true to the disk, and calls `changed` when that, spent() or
-  // ceiling_bytes() changes.
+  // For the main loop. From now on it keeps low() true to the disk, and calls `changed` when that,
+  // spent() or ceiling_bytes() changes.
   void Watch(Needs needs, std::function<void()> changed);
 
   // Room that is set aside, and not yet written.
@@ -88,11 +93,31 @@ class Space {
   [[nodiscard]] bool spent() const { return spent_; }
   // How much new data it can take, once the work under way is done.
   [[nodiscard]] std::uint64_t spare_bytes() const;
-  [[nodiscard]] std::uint64_t reserve_bytes() const { return KeptFrom(Purpose::kCopy); }
+  [[nodiscard]] std::uint64_t reserve_bytes() const {
+    return ledger_->port != nullptr ? followed_.reserve_bytes : KeptFrom(Purpose::kCopy);
+  }
   // As last measured.
   [[nodiscard]] const io::DiskSpace& measured() const { return measured_; }
 
  private:
+  friend class ErrandsHub;
+  friend class ErrandsPort;
+
+  // What shards keep a copy of. See files/errands_port.h.
+  struct State {
+    io::DiskSpace measured;
+    bool low = false;
+    bool spent = false;
+    std::uint64_t ceiling_bytes = 0;
+    std::uint64_t spare_bytes = 0;
+    std::uint64_t reserve_bytes = 0;
+    std::uint64_t refusals = 0;
+  };
+
+  [[nodiscard]] State state() const;
+  void Follow(const State& state);
+  // Until a reservation of `held_bytes` may grow by `bytes`.
+  Task<Result<>> AwaitRoom(const std::uint64_t& held_bytes, Purpose purpose, std::uint64_t bytes);
   [[nodiscard]] std::uint64_t NeighboursBytes() const;
   [[nodiscard]] std::uint64_t KeptFrom(Purpose purpose) const;
   [[nodiscard]] std::uint64_t FreeBytes() const;
@@ -110,14 +135,16 @@ class Space {
   io::DiskSpace measured_;
   std::optional<Uptime> measured_at_;
   std::uint64_t passing_when_measured_ = 0;
-  std::uint64_t written_bytes_ = 0;  // Ever.
+  std::uint64_t written_bytes_ = 0;  // Ever, or on a shard since it last reported.
   std::uint64_t written_when_measured_ = 0;
   std::uint64_t measure_after_bytes_ = 0;  // Of `written_bytes_`.
   std::uint64_t refusals_ = 0;
   bool low_ = false;
   bool spent_ = false;
   std::uint64_t ceiling_bytes_ = 0;
+  State followed_;
   Signal measure_wanted_;
+  Signal remeasured_;
   Scope scope_;
 };
 

@@ -60,7 +60,10 @@ Task<Result<>> Checkpoints::Write(std::function<bool(const Database&)> chosen, D
   const Result<> written =
       co_await ForEach(owed.size(), std::min(needed, kMostAtOnce), write, AfterFailure::kGoOn);
   NEAP_CO_TRY(co_await context_.disk.SyncFolder(kCheckpointFolder));
-  for (Database* database : renamed) database->OnSaved();
+  for (Database* database : renamed) {
+    database->OnSaved();
+    context_.owner.OnOldestData(database->id);
+  }
   co_return written;
 }
 
@@ -69,9 +72,11 @@ void Checkpoints::Hurry() {
 }
 
 Task<Result<>> Checkpoints::Write(Database& database, const files::ErrandRef& errand) {
+  Summary summary;
+  if (!database.erased) summary = co_await context_.owner.Summarize(database.id);
+  // Nothing may be awaited from there to `last`, or the checkpoint would claim later records.
+  if (database.erased) summary = {[] { return std::string(); }};
   const bool light = database.erased || context_.owner.UnflushedBytes(database.id) <= kLightBytes;
-  Summary summary = database.erased ? Summary{[] { return std::string(); }}
-                                    : context_.owner.Summarize(database.id);
   const Lsn last = database.last;
   database.OnSummarized(summary.data_from);
   auto encode = [format = context_.runtime.format(),
@@ -129,6 +134,7 @@ Task<Result<>> Checkpoints::ForgetErased() {
   NEAP_CO_TRY(co_await context_.disk.SyncFolder(kCheckpointFolder));
   for (Database* database : erased) {
     database->OnCheckpointRemoved();
+    context_.owner.OnOldestData(database->id);
     if (Forgettable(*database)) context_.databases.erase(DbId(database->id));
   }
   co_return {};

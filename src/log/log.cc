@@ -10,13 +10,17 @@ Log::Log(io::Runtime& runtime, files::Errands& errands, Owner& owner, Options op
 
 Lsn Log::Append(DbId db, std::string_view record, std::optional<Instant> data_from,
                 Duration keep_at_most, bool may_compress) {
-  Database& database = context_.Track(db);
+  const Record plain{.db = db, .data_from = data_from, .bytes = record};
+  return AppendPacked(may_compress ? context_.segments.Pack(plain) : plain, keep_at_most);
+}
+
+Lsn Log::AppendPacked(Record record, Duration keep_at_most) {
+  Database& database = context_.Track(record.db);
   // A record with no data matters too, if it is the flush that lets a checkpoint drop some.
-  if (!data_from && !database.OldestData()) keep_at_most = kNoLimit;
-  const Record plain{db, database.previous(), data_from, record};
-  SegmentWriter& segments = context_.segments;
-  const Placed placed = segments.Append(may_compress ? segments.Pack(plain) : plain, keep_at_most);
-  database.Place(placed, data_from);
+  if (!record.data_from && !database.OldestData()) keep_at_most = kNoLimit;
+  record.previous = database.previous();
+  const Placed placed = context_.segments.Append(record, keep_at_most);
+  database.Place(placed, record.data_from);
   database.last = placed.lsn;
   database.erased = false;
   database.Touch();
@@ -61,10 +65,6 @@ std::vector<DbId> Log::Erasing() const {
     if (database.erased) erasing.push_back(id);
   }
   return erasing;
-}
-
-std::optional<Instant> Log::OldestData(DbId db) const {
-  return context_.has_stray_bytes ? Instant{} : OldestKnownData(db);
 }
 
 std::optional<Instant> Log::OldestKnownData(DbId db) const {

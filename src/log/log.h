@@ -10,13 +10,13 @@
 #include <optional>
 #include <string_view>
 
+#include "log/port.h"
 #include "log/scouring.h"
-#include "log/set_aside.h"
 
 namespace neap::log {
 
 // It can be destroyed at any time, once the tasks that call it have been cancelled.
-class Log {
+class Log final : public Port {
  public:
   struct Options {
     // The segments hold this much at most, which bounds the time that Open takes. Commits slow down
@@ -33,30 +33,26 @@ class Log {
   // It rises for as long as Open gets on.
   [[nodiscard]] std::uint64_t opening_progress() const { return context_.read_at_open; }
 
-  // `data_from` is the time of the oldest tenant write in the record, if any. While the database
-  // has such writes in the log, the record's segment is freed, and the database's checkpoint
-  // renewed, within `keep_at_most`. The caller bounds what it appends ahead of durable().
   Lsn Append(DbId db, std::string_view record, std::optional<Instant> data_from,
-             Duration keep_at_most, bool may_compress = false);
+             Duration keep_at_most, bool may_compress) override;
+  // The same, for what Pack has made of it. `previous` is filled in.
+  Lsn AppendPacked(Record record, Duration keep_at_most);
 
-  [[nodiscard]] Lsn durable() const { return context_.segments.durable(); }
-  // Never returns after OnFailure.
-  Task<> WaitDurable(Lsn lsn) { return context_.WaitDurable(lsn); }
-  // The age of the oldest record that is not yet durable.
-  [[nodiscard]] Duration stalled_for() const { return context_.segments.stalled_for(); }
-  [[nodiscard]] const SyncTimes& sync_times() const { return context_.segments.sync_times(); }
+  [[nodiscard]] Lsn durable() const override { return context_.segments.durable(); }
+  Task<> WaitDurable(Lsn lsn) override { return context_.WaitDurable(lsn); }
+  [[nodiscard]] Duration stalled_for() const override { return context_.segments.stalled_for(); }
+  [[nodiscard]] const SyncTimes& sync_times() const override {
+    return context_.segments.sync_times();
+  }
+  // See SegmentWriter.
+  [[nodiscard]] Signal& progress() { return context_.segments.progress(); }
+  [[nodiscard]] Uptime let_go() const { return context_.segments.let_go(); }
 
-  // Renews the database's checkpoint, and rids the segments of its records so far. Concurrent calls
-  // share the work, which goes on after a failure or a cancellation.
-  Task<Result<>> Scour(DbId db);
-  // Afterwards nothing of the database is on disk or replayed, and it may be appended to again.
-  // From the call on, the owner hears no more of it. A crash meanwhile leaves all or nothing.
-  Task<Result<>> Erase(DbId db);
+  Task<Result<>> Scour(DbId db) override;
+  Task<Result<>> Erase(DbId db) override;
 
-  // Read back the database's checkpoint, or all of the segments, at a pace that commits do not
-  // feel. If they fail, they have called Mend.
-  Task<Result<>> VerifyCheckpoint(DbId db);
-  Task<Result<>> VerifySegments();
+  Task<Result<>> VerifyCheckpoint(DbId db) override;
+  Task<Result<>> VerifySegments() override;
   // False if some of its files have been removed from under it. This reads none of them.
   Task<Result<bool>> Intact();
   // Writes the whole log anew from the owner's summaries, which rest on nothing that is on disk.
@@ -66,27 +62,21 @@ class Log {
     return rounds_.trouble() ? scouring_.trouble() : rounds_.trouble();
   }
 
-  // Afterwards a release that can't read `format` refuses this log, whether or not it reads labels.
-  // So call it before appending records that need that format.
-  Task<Result<>> RaiseFormat(Format format) { return context_.segments.RaiseFormat(format); }
-  [[nodiscard]] Format raised_format() const { return context_.segments.least_format(); }
+  Task<Result<>> RaiseFormat(Format format) override {
+    return context_.segments.RaiseFormat(format);
+  }
+  [[nodiscard]] Format raised_format() const override { return context_.segments.least_format(); }
 
   // Call when the disk is short of space.
   void MakeRoom() { rounds_.Review(); }
   // The databases whose erasure has yet to end. After Open, those that a crash interrupted.
   [[nodiscard]] std::vector<DbId> Erasing() const;
 
-  // The files that some start found incomplete. They stay until the owner removes them, and nothing
-  // else here counts them, or rids them of a database.
-  [[nodiscard]] SetAside& set_aside() { return set_aside_; }
-
-  // Applies `keep_at_most` to the records that are in segments now. This is not stored, so say it
-  // again after Open.
-  void ShortenKeep(Duration keep_at_most) { rounds_.ShortenKeep(keep_at_most); }
-  // The least `data_from` still on disk, in segments or in the database's checkpoint.
-  [[nodiscard]] std::optional<Instant> OldestData(DbId db) const;
-  // The same, but for the bytes of a torn write, which may be anybody's.
-  [[nodiscard]] std::optional<Instant> OldestKnownData(DbId db) const;
+  [[nodiscard]] SetAside& set_aside() override { return set_aside_; }
+  void ShortenKeep(Duration keep_at_most) override { rounds_.ShortenKeep(keep_at_most); }
+  [[nodiscard]] std::optional<Instant> OldestKnownData(DbId db) const override;
+  [[nodiscard]] bool has_stray_bytes() const override { return context_.has_stray_bytes; }
+  [[nodiscard]] Log& whole() override { return *this; }
 
  private:
   class Recovery;

@@ -137,6 +137,7 @@ class Log::Recovery final : BatchVisitor {
   }
 
   Task<Result<>> OnRead(const FoundSegments& found) override {
+    NEAP_CO_TRY(co_await AwaitReplay());
     NEAP_CO_TRY(co_await log_.set_aside_.Open());
     if (found.lost || found.next_lsn <= checkpointed_ || !broken_.empty())
       co_return co_await log_.set_aside_.AddAll();
@@ -145,6 +146,7 @@ class Log::Recovery final : BatchVisitor {
     co_return {};
   }
 
+  Task<Result<>> AwaitReplay() override { return context_.owner.AwaitReplay(); }
   void OnSegmentRead() override { ++context_.read_at_open; }
 
   Result<> Replay(const Batch& batch, std::uint64_t segment) override {
@@ -238,6 +240,7 @@ class Log::Recovery final : BatchVisitor {
 Task<Result<>> Log::Open() {
   Recovery recovery(*this);
   NEAP_CO_TRY(co_await recovery.Run());
+  for (const auto& [id, database] : context_.databases) context_.owner.OnOldestData(id);
   scope_.Spawn(Announce());
   scope_.Spawn(rounds_.Run());
   scope_.Spawn(scouring_.Run());

@@ -293,8 +293,12 @@ Task<Result<>> Rounds::FreeSegments() {
     NEAP_CO_TRY(co_await segments.FreeOldest(within));
   }
   NEAP_CO_TRY(co_await context_.disk.SyncFolder(kLogFolder));
-  for (auto& [id, database] : context_.databases) database.ForgetBefore(boundary.segment);
-  context_.has_stray_bytes = false;
+  for (auto& [id, database] : context_.databases) {
+    if (database.stretches().empty()) continue;
+    database.ForgetBefore(boundary.segment);
+    context_.owner.OnOldestData(id);
+  }
+  if (std::exchange(context_.has_stray_bytes, false)) context_.owner.OnOldestData(std::nullopt);
   co_return {};
 }
 

@@ -131,7 +131,10 @@ Task<Result<>> Scouring::NoteWiped(const Databases& databases, std::uint64_t bef
     context_.segments.Append({.db = database->id, .wiped_before = before}, kNoLimit);
   }
   co_await context_.WaitDurable(context_.segments.last());
-  for (Database* database : databases) database->ForgetBefore(before);
+  for (Database* database : databases) {
+    database->ForgetBefore(before);
+    context_.owner.OnOldestData(database->id);
+  }
   rounds_.OnGrowth();
   co_return {};
 }

@@ -148,6 +148,7 @@ class SegmentReader {
   }
 
   Task<Result<>> VisitHeld() {
+    NEAP_CO_TRY(co_await visitor_.AwaitReplay());
     std::size_t records = 0;
     for (const Batch& batch : held_.batches) {
       // Going back would leave records that lie after the log's end, and are never durable.

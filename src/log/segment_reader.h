@@ -30,6 +30,8 @@ class BatchVisitor {
   virtual void OnSegmentRead() = 0;
   // Each sound batch, in order.
   virtual Result<> Replay(const Batch& batch, std::uint64_t segment) = 0;
+  // Until those so far have been taken in, which bounds what waits for that.
+  virtual Task<Result<>> AwaitReplay() = 0;
   // One that is on disk but does not count, since a later segment has a copy of it.
   virtual void OnSuperseded(const Batch& batch, std::uint64_t segment) = 0;
   // Whether it lacks the bytes of a record that is needed.

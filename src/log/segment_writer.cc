@@ -127,6 +127,7 @@ Task<> SegmentWriter::Commit() {
     while (until - runtime_.Now() > kShortestHold && fullness() > kCrowdedShare) {
       Rare<"log: a commit was held back">();
       let_go_ = until;
+      progress_.NotifyAll();
       co_await io::WaitAtMost(runtime_, until - runtime_.Now(), freed_);
       let_go_ = runtime_.Now();
     }

@@ -76,8 +76,10 @@ class SegmentWriter {
 
   [[nodiscard]] Lsn durable() const { return durable_; }
   [[nodiscard]] const std::optional<Error>& failure() const { return failure_; }
-  // Notified when durable() or failure() changes.
+  // Notified when durable(), failure() or let_go() changes.
   [[nodiscard]] Signal& progress() { return progress_; }
+  // When commits were last held back until, or are to be.
+  [[nodiscard]] Uptime let_go() const { return let_go_; }
   // How long the oldest record has waited for the disk. Being held back does not count.
   [[nodiscard]] Duration stalled_for() const;
   [[nodiscard]] const SyncTimes& sync_times() const { return sync_times_; }
@@ -131,7 +133,7 @@ class SegmentWriter {
   double batch_bytes_ = 0;  // A running mean.
   std::optional<std::uint64_t> limit_bytes_;
   Uptime held_until_;
-  Uptime let_go_;  // When the last hold ended, or is to.
+  Uptime let_go_;
   Signal queued_;
   Signal freed_;
   Signal progress_;

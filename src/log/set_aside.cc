@@ -159,7 +159,7 @@ class SetAside::Ridding {
   Contents left_;
 };
 
-bool SetAside::MayHold(DbId db) const {
+bool SetAsideContents::MayHold(DbId db) const {
   return any_ && (!contents_ || contents_->undivided || contents_->databases.contains(db));
 }
 

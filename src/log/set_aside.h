@@ -14,14 +14,29 @@
 
 namespace neap::log {
 
-class SetAside {
+// What is known of them. It is a plain value.
+class SetAsideContents {
  public:
-  explicit SetAside(io::Disk& disk) : disk_(disk) {}
-
   // True from before a file has its second name, until the removal of the last is durable.
   [[nodiscard]] bool any() const { return any_; }
   // True of every database until RidOf has read the files, and if some bytes could be anybody's.
   [[nodiscard]] bool MayHold(DbId db) const;
+
+ private:
+  friend class SetAside;
+
+  struct Contents {
+    std::set<DbId> databases;
+    bool undivided = false;  // Some bytes can't be told apart by database.
+  };
+
+  bool any_ = false;
+  std::optional<Contents> contents_;  // As RidOf left them.
+};
+
+class SetAside : public SetAsideContents {
+ public:
+  explicit SetAside(io::Disk& disk) : disk_(disk) {}
 
   // Finds what earlier starts have left.
   Task<Result<>> Open();
@@ -38,16 +53,9 @@ class SetAside {
  private:
   class Ridding;
 
-  struct Contents {
-    std::set<DbId> databases;
-    bool undivided = false;  // Some bytes can't be told apart by database.
-  };
-
   Task<Result<std::size_t>> Count();
 
   io::Disk& disk_;
-  bool any_ = false;
-  std::optional<Contents> contents_;  // As RidOf left them.
 };
 
 }  // namespace neap::log

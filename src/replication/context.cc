@@ -18,7 +18,7 @@ bool IsDisksFault(const Error& error) {
   return error.kind != ErrorKind::kInvalid && error.kind != ErrorKind::kTooNew;
 }
 
-Context::Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number)
+Context::Context(Commons& all, Storage storage, log::Port& its_log, std::uint32_t number)
     : Services(all.services),
       Storage(std::move(storage)),
       commons(all),

@@ -103,6 +103,7 @@ struct Storage {
   std::string path;  // For people.
   files::FileStore& files;
   engine::Shared& engines;
+  bool on_shard = false;  // One with a loop of its own. The main loop has the folder's log.
 };
 
 // Whether a folder that gave this error is to be done without. Any other stops the host.
@@ -115,7 +116,7 @@ struct Storage {
 
 // All that a replica has to hand. There is one for each data folder.
 struct Context : Services, Storage {
-  Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number);
+  Context(Commons& all, Storage storage, log::Port& its_log, std::uint32_t number);
 
   // How long its disk has held up a commit or another call, if that is long enough to count.
   [[nodiscard]] Duration stalled_for() const;
@@ -144,7 +145,7 @@ struct Context : Services, Storage {
   const std::uint32_t folder;
   std::optional<catalog::FolderId> id;  // Once that is in its label and in the catalog.
   std::uint64_t seat = 0;               // From then on too. See catalog::FormerHolder.
-  log::Log& log;
+  log::Port& log;
   Crowd crowd;
   Condition condition;
   bool opened = false;           // Until then nobody knows what it has.

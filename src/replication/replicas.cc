@@ -24,7 +24,7 @@ Task<Result<>> OnceOpeningSticks(const Context& folder) {
   Uptime moved = folder.runtime.Now() - folder.stalled_for();
   while (folder.runtime.Now() - moved < kOpenLimit) {
     co_await io::Sleep(folder.runtime, kSilence);
-    const std::uint64_t now = folder.log.opening_progress();
+    const std::uint64_t now = folder.log.whole().opening_progress();
     if (std::exchange(progress, now) != now) moved = folder.runtime.Now();
   }
   co_return Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(kOpenLimit));
@@ -79,27 +79,44 @@ void Replicas::FollowCatalog() {
 }
 
 Task<Result<>> Replicas::Open() {
+  if (commons_.shards.several()) {
+    for (Shelf& shelf : shelves_) co_await shelf.ConnectShards();
+  }
   std::vector<Task<Result<>>> openings;
   for (Shelf& shelf : shelves_) {
     if (shelf.context().failure) continue;
-    openings.push_back(shelves_.size() > 1 ? OpenOneOfSeveral(shelf) : shelf.Open());
+    openings.push_back(Open(shelf));
   }
   NEAP_CO_TRY(co_await AllSucceed(std::move(openings)));
   if (std::ranges::none_of(shelves_, &Shelf::opened)) co_return Failure(co_await failure_.Get());
-  SettleDoubles();
-  for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
-  unseen_ = unlisted_;
+  co_await commons_.shards.AskAll([](Replicas& shard) { shard.OnOpened(); });
   co_return {};
 }
 
-Task<Result<>> Replicas::OpenOneOfSeveral(Shelf& shelf) {
-  const Result<> opened = co_await WhenEither(shelf.Open(), OnceOpeningSticks(shelf.context()));
-  if (opened || !IsDisksFault(opened.error())) co_return opened;
+void Replicas::OnOpened() {
+  SettleDoubles();
+  for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
+  unseen_ = unlisted_;
+}
+
+Task<Result<>> Replicas::Open(Shelf& shelf) {
+  const bool alone = shelves_.size() == 1;
+  const Result<> read = co_await (
+      alone ? shelf.Read() : WhenEither(shelf.Read(), OnceOpeningSticks(shelf.context())));
+  if (read) co_await shelf.Open();
+  if (read || alone || !IsDisksFault(read.error())) co_return read;
+  Abandon(shelf);
+  GiveUp(shelf.context(), read.error());
+  co_return {};
+}
+
+void Replicas::Abandon(Shelf& shelf) {
   shelf.Abandon();
   std::erase_if(replicas_,
                 [&](const auto& entry) { return &entry.second->context() == &shelf.context(); });
-  GiveUp(shelf.context(), opened.error());
-  co_return {};
+  commons_.shards.TellIfMain([folder = shelf.context().folder](Replicas& shard) {
+    shard.Abandon(shard.shelves_[folder]);
+  });
 }
 
 Task<Error> Replicas::Run(rpc::Handlers& handlers) {
@@ -215,8 +232,12 @@ void Replicas::GiveUp(Context& folder, const Error& why) {
     if (shelves_.size() == 1) return;
   }
   Rare<"replication: one of several folders failed">();
-  spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
+  if (!folder.on_shard)
+    spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
   folder.failure = why;
+  commons_.shards.TellIfMain([number = folder.folder, why](Replicas& shard) {
+    shard.GiveUp(shard.shelves_[number].context(), why);
+  });
   for (const auto& [id, replica] : In(folder)) replica->StandDown();
 }
 

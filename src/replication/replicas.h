@@ -33,7 +33,8 @@ class Replicas {
 
   Replicas(Services services, const std::vector<Storage>& folders, Limits limits);
 
-  // Opens each folder's file store and log. Of several, it does without one whose disk fails.
+  // On the main loop, for all shards. Opens each folder's files and log. Of several folders, it
+  // does without one whose disk fails.
   Task<Result<>> Open();
   // Once this start is in the catalog. It may fetch its part while the log is still being opened.
   void FollowCatalog();
@@ -78,7 +79,8 @@ class Replicas {
 
   // For the folder, or else for all.
   void SetCondition(bool Condition::* flag, bool value, Context* folder = nullptr);
-  // The folder's replicas take no more part, and are never said to be purged.
+  // On the main loop, for all shards. The folder's replicas take no more part, and are never said
+  // to be purged.
   void GiveUp(Context& folder, const Error& why);
   // Has every primary look again at the host's condition and the engines' shared settings.
   void Reconsider();
@@ -88,7 +90,9 @@ class Replicas {
 
   [[nodiscard]] bool AllStalled() const;
   [[nodiscard]] std::size_t MemoryBytes() const;
-  Task<Result<>> OpenOneOfSeveral(Shelf& shelf);
+  Task<Result<>> Open(Shelf& shelf);
+  void Abandon(Shelf& shelf);
+  void OnOpened();
   Task<> WatchForStalls();
   Task<> PrepareForListing();
   Context& ChooseFolder(const catalog::Database& record);

@@ -152,8 +152,8 @@ TEST_F(BadDiskTest, AHostThatKeepsDyingSoonStopsLeading) {
 }
 
 TEST_F(BadDiskTest, ALaterVersionsRecordStopsTheHostAndNothingIsWrittenOverIt) {
-  log::Log& log = rig.replicas(1).context().log;
-  world.Run(log.WaitDurable(log.Append(Rig::kDb, "\x01\x7f", std::nullopt, 1h)));
+  log::Port& log = rig.replicas(1).context().log;
+  world.Run(log.WaitDurable(log.Append(Rig::kDb, "\x01\x7f", std::nullopt, 1h, false)));
   rig.machine(1).Kill();
   const sim::Disk::Image before = disk(1).TakeImage();
   sim::Machine& on = rig.machine(1);

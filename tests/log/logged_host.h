@@ -48,7 +48,8 @@ class LoggedHost final : Owner {
   void Flush(DbId db, Duration keep_at_most) {
     records[db].clear();
     data_from.erase(db);
-    world.Run(log->WaitDurable(log->Append(db, Encode(Records{}), std::nullopt, keep_at_most)));
+    world.Run(
+        log->WaitDurable(log->Append(db, Encode(Records{}), std::nullopt, keep_at_most, false)));
   }
 
   sim::World world;
@@ -77,10 +78,10 @@ class LoggedHost final : Owner {
     if (db) lost.insert(*db);
     lost_any |= !db;
   }
-  Summary Summarize(DbId db) override {
+  Task<Summary> Summarize(DbId db) override {
     Summary summary{[encoded = Encode(records[db])] { return encoded; }};
     if (data_from.contains(db)) summary.data_from = data_from[db];
-    return summary;
+    co_return summary;
   }
   [[nodiscard]] std::uint64_t UnflushedBytes(DbId db) const override {
     return records.contains(db) ? Encode(records.at(db)).size() : 0;

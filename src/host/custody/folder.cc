@@ -119,7 +119,7 @@ Task<Result<>> Folder::AdmitUnlabelled(std::optional<Duration> limit) {
   co_return co_await RefuseOldCatalog(runtime_, catalog_.consensus());
 }
 
-Task<Result<>> Folder::RaiseIfOld(log::Log& log) {
+Task<Result<>> Folder::RaiseIfOld(log::Port& log) {
   if (!old_) co_return {};
   Rare<"host: it raised a folder from an old format">();
   co_return co_await Write(Wanted(), log);
@@ -239,7 +239,7 @@ Label Folder::Wanted() const {
 
 // The log keeps an earlier release away even if the labels are lost. Another
 // folder may have raised the format further meanwhile.
-Task<Result<>> Folder::Write(Label label, log::Log& log) {
+Task<Result<>> Folder::Write(Label label, log::Port& log) {
   NEAP_CO_TRY(co_await WriteLabel(disk_, label));
   stored_ = label;
   written_.NotifyAll();
@@ -257,7 +257,7 @@ Task<Result<>> Folder::FinishLastWrite() {
   co_return co_await disk_.SyncFolder("");
 }
 
-Task<Error> Folder::Keep(log::Log& log) {
+Task<Error> Folder::Keep(log::Port& log) {
   for (bool due = !co_await FinishLastWrite();;) {
     const Result<bool> labelled = co_await Check();
     if (!labelled && labelled.error().kind != ErrorKind::kSystem) co_return labelled.error();

@@ -34,12 +34,12 @@ class Folder {
   // without a label is, for which it waits for the catalog. Otherwise it returns at once.
   Task<Result<>> Adopt(std::vector<catalog::Database> records);
   // Once it is adopted: takes such a folder's label and log to the cluster's format.
-  Task<Result<>> RaiseIfOld(log::Log& log);
+  Task<Result<>> RaiseIfOld(log::Port& log);
   // Waits until Open or Adopt has shown that the host may use the folder.
   Task<> Accepted();
   // Writes the label, and again whenever it is lost or out of date. Returns if Check fails for
   // good.
-  Task<Error> Keep(log::Log& log);
+  Task<Error> Keep(log::Port& log);
   // The runtime's format rises once Keep has stored this, in the label and in the log.
   void Raise(Format format);
   // Has Keep store where it lies. Until then the label shows whether it has been copied.
@@ -72,7 +72,7 @@ class Folder {
   Task<bool> CopiesDiffer();
   Task<Result<>> FinishLastWrite();
   [[nodiscard]] Label Wanted() const;
-  Task<Result<>> Write(Label label, log::Log& log);
+  Task<Result<>> Write(Label label, log::Port& log);
   Task<Result<>> AskWhoseTheyAre(const std::vector<catalog::Database>& records);
   // Repeats `ask` until the catalog answers.
   template <class Ask>

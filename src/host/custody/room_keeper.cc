@@ -104,7 +104,7 @@ Task<> RoomKeeper::FlushWhileLow() {
     for (const auto& [id, replica] : replicas_.In(context_)) {
       if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
     }
-    context_.log.MakeRoom();
+    context_.log.whole().MakeRoom();
     co_await io::Sleep(context_.runtime, kFlushEvery);
   }
 }

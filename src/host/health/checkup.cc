@@ -109,12 +109,12 @@ Task<Result<>> Checkup::ReadAll(std::string folder) {
 }
 
 Task<Result<>> Checkup::Examine() {
-  NEAP_CO_LET(const bool intact, co_await context_.log.Intact());
+  NEAP_CO_LET(const bool intact, co_await context_.log.whole().Intact());
   if (!intact || vanished_) NEAP_CO_TRY(co_await Refurnish());
   NoteRefurnished();
   // A full disk refuses writes too, and has remedies of its own.
   if (context_.condition.disk_low) co_return {};
-  NEAP_CO_TRY(context_.log.freeing());
+  NEAP_CO_TRY(context_.log.whole().freeing());
   NEAP_CO_TRY(folder_.writing());
   if (!Suspicious() && !failing_since_ && !probe_failed_) co_return {};
   Result<> probed;
@@ -180,7 +180,7 @@ Task<Result<>> Checkup::Refurnish() {
   replicas_.Reconsider();
   NEAP_CO_TRY(co_await disk_.CreateFolder(kFilesFolder));
   NEAP_CO_TRY(co_await ReportVanishedFiles());
-  NEAP_CO_TRY(co_await context_.log.Mend());
+  NEAP_CO_TRY(co_await context_.log.whole().Mend());
   co_await rewrites_.Reopen();
   vanished_ = false;
   co_return {};

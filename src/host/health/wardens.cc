@@ -156,7 +156,7 @@ void Wardens::Describe(HostReport& report) const {
     if (const std::string error = warden.checkup.trouble(); !error.empty()) {
       report.disk_trouble = where + error;
     }
-    if (const Result<> freeing = context.log.freeing(); !freeing) {
+    if (const Result<> freeing = context.log.whole().freeing(); !freeing) {
       report.log_trouble = where + freeing.error().message;
     }
     report.condition.failing |= context.condition.failing;

@@ -21,7 +21,7 @@ struct Host final : log::Owner {
   }
   void Commit(DbId db, const std::string& record) {
     last[db] = record;
-    world.Run(log->WaitDurable(log->Append(db, record, world.WallTime(), 24h)));
+    world.Run(log->WaitDurable(log->Append(db, record, world.WallTime(), 24h, false)));
   }
 
   Result<> Replay(DbId db, Bytes record) override {
@@ -29,8 +29,8 @@ struct Host final : log::Owner {
     return {};
   }
   void OnLost(std::optional<DbId> /*db*/) override {}
-  log::Summary Summarize(DbId db) override {
-    return {[record = last[db]] { return record; }};
+  Task<log::Summary> Summarize(DbId db) override {
+    co_return {[record = last[db]] { return record; }};
   }
   [[nodiscard]] std::uint64_t UnflushedBytes(DbId /*db*/) const override { return 0; }
   void WantFlush(DbId /*db*/) override {}
