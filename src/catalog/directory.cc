@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "catalog/layout.h"
 #include "catalog/machines.h"
 #include "catalog/mirror.h"
@@ -26,16 +27,23 @@ Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeN
           }}) {}
 
 Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks)
-    : runtime_(runtime), consensus_(consensus), hooks_(std::move(hooks)) {
+    : runtime_(runtime), consensus_(consensus), hooks_(std::move(hooks)), own_(std::make_shared<Contents>()) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
                       {.list = hooks_.list,
-                       .listing = [this] { controller_.clear(); },
+                       .listing = [this] { own_->controller.clear(); },
                        .changed = [this](const auto& item) { OnChanged(item); },
                        .listed =
                            [this] {
-                             ++listings_;
+                             ++own_->listings;
                              changed_.NotifyAll();
                            }}));
+}
+
+void Directory::Replace(Copy copy) {
+  NEAP_CHECK(!own_);
+  seen_ = std::move(copy);
+  workers_.reset();
+  changed_.NotifyAll();
 }
 
 Task<> Directory::WaitReady() {
@@ -43,22 +51,22 @@ Task<> Directory::WaitReady() {
 }
 
 Task<Result<>> Directory::Outgrown() {
-  for (;; co_await changed_.Wait()) NEAP_CO_TRY(CheckReadable(format_));
+  for (;; co_await changed_.Wait()) NEAP_CO_TRY(CheckReadable(seen_->format));
 }
 
 const Node* Directory::Find(const NodeName& name) const {
-  const auto found = nodes_.find(name);
-  return found == nodes_.end() ? nullptr : &found->second;
+  const auto found = seen_->nodes.find(name);
+  return found == seen_->nodes.end() ? nullptr : &found->second;
 }
 
 bool Directory::on_one_machine() const {
-  return WhollyOnOneMachine(nodes_, consensus_, runtime_.format());
+  return WhollyOnOneMachine(seen_->nodes, consensus_, runtime_.format());
 }
 
 const std::vector<Address>& Directory::workers() const {
   if (!workers_) {
     workers_.emplace();
-    for (const auto& [name, node] : nodes_) {
+    for (const auto& [name, node] : seen_->nodes) {
       if (node.role == Role::kWorker && !node.draining) workers_->push_back(node.peer);
     }
   }
@@ -76,25 +84,25 @@ void Directory::OnChanged(const io::Consensus::Item& item) {
 
 Result<> Directory::Store(const std::string& key, const std::string& value) {
   if (key == layout::kSettings) {
-    NEAP_LET(settings_, layout::FromValue<ClusterSettings>(key, value));
+    NEAP_LET(own_->settings, layout::FromValue<ClusterSettings>(key, value));
   } else if (key == layout::kFormat) {
     NEAP_LET(const auto format, layout::FromValue<Format>(key, value));
-    format_ = std::max(format_, format);
-    NEAP_TRY(CheckReadable(format_));
-    hooks_.raise ? hooks_.raise(format_)
-                 : runtime_.set_format(std::max(runtime_.format(), format_));
+    own_->format = std::max(own_->format, format);
+    NEAP_TRY(CheckReadable(own_->format));
+    hooks_.raise ? hooks_.raise(own_->format)
+                 : runtime_.set_format(std::max(runtime_.format(), own_->format));
   } else if (key == layout::kPoolResumed) {
-    NEAP_LET(pool_resumed_, layout::FromValue<Instant>(key, value));
+    NEAP_LET(own_->pool_resumed, layout::FromValue<Instant>(key, value));
   } else if (key == layout::kController) {
-    NEAP_LET(controller_, layout::FromValue<NodeName>(key, value));
+    NEAP_LET(own_->controller, layout::FromValue<NodeName>(key, value));
   } else if (key.starts_with(layout::kNodes)) {
     NEAP_LET(const auto node, layout::FromValue<std::optional<Node>>(key, value));
     const NodeName name = key.substr(std::string_view(layout::kNodes).size());
     if (node && !node->removed) {
-      nodes_[name] = *node;
+      own_->nodes[name] = *node;
     } else {
-      nodes_.erase(name);
-      removed_.insert(name);
+      own_->nodes.erase(name);
+      own_->removed.insert(name);
     }
     workers_.reset();
   }

@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -33,42 +34,60 @@ class Directory {
     std::function<void(const io::Consensus::Item&)> changed;
   };
 
+  struct Contents {
+    std::uint64_t listings = 0;
+    std::map<NodeName, Node> nodes;
+    std::set<NodeName> removed;
+    ClusterSettings settings;
+    Format format = Format::kV1;
+    Instant pool_resumed;
+    NodeName controller;
+  };
+  using Copy = std::shared_ptr<const Contents>;
+
   // Starts following the store, and raises the runtime's format whenever the cluster's rises.
   Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks = {});
   // One that lists no node but `self`, for a worker, which dials none.
   Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeName& self);
+  // One for another loop of the node. It watches nothing, and changes only by Replace.
+  Directory(io::Runtime& runtime, const io::Consensus& consensus, Copy copy)
+      : runtime_(runtime), consensus_(consensus), seen_(std::move(copy)) {}
+
+  // Any number of loops may share it.
+  [[nodiscard]] Copy MakeCopy() const { return std::make_shared<Contents>(*seen_); }
+  void Replace(Copy copy);
 
   // Until the store has been read once, it is empty and has the default settings.
-  [[nodiscard]] bool ready() const { return listings_ > 0; }
+  [[nodiscard]] bool ready() const { return seen_->listings > 0; }
   Task<> WaitReady();
   // It lists the store again whenever its watch is lost.
-  [[nodiscard]] std::uint64_t listings() const { return listings_; }
+  [[nodiscard]] std::uint64_t listings() const { return seen_->listings; }
 
   // Notified after every change.
   [[nodiscard]] Signal& changed() { return changed_; }
 
   [[nodiscard]] const Node* Find(const NodeName& name) const;
-  [[nodiscard]] const std::map<NodeName, Node>& nodes() const { return nodes_; }
+  [[nodiscard]] const std::map<NodeName, Node>& nodes() const { return seen_->nodes; }
   // Whether the node is there, or was until an operator removed it.
   [[nodiscard]] bool Knows(const NodeName& name) const {
-    return nodes_.contains(name) || removed_.contains(name);
+    return seen_->nodes.contains(name) || seen_->removed.contains(name);
   }
   [[nodiscard]] bool Removed(const NodeName& name) const {
-    return Knows(name) && !nodes_.contains(name);
+    return Knows(name) && !seen_->nodes.contains(name);
   }
   // Whether the whole cluster is: see machines.h. There is then no second clock to prefer, so each
   // host's counts.
   [[nodiscard]] bool on_one_machine() const;
   // The peer addresses of the workers, but for those that have stopped.
   [[nodiscard]] const std::vector<Address>& workers() const;
-  [[nodiscard]] const ClusterSettings& settings() const { return settings_; }
-  [[nodiscard]] Format format() const { return format_; }
+  [[nodiscard]] const ClusterSettings& settings() const { return seen_->settings; }
+  [[nodiscard]] Format format() const { return seen_->format; }
   // Fails once the cluster is at a format that this program can't read. A node must then stop.
   Task<Result<>> Outgrown();
   // When the pool last stopped being paused.
-  [[nodiscard]] Instant pool_resumed() const { return pool_resumed_; }
+  [[nodiscard]] Instant pool_resumed() const { return seen_->pool_resumed; }
   // The host that does placement and repair. Empty if there is none.
-  [[nodiscard]] const NodeName& controller() const { return controller_; }
+  [[nodiscard]] const NodeName& controller() const { return seen_->controller; }
 
  private:
   void OnChanged(const io::Consensus::Item& item);
@@ -77,14 +96,9 @@ class Directory {
   io::Runtime& runtime_;
   const io::Consensus& consensus_;
   Hooks hooks_;
-  std::uint64_t listings_ = 0;
-  std::map<NodeName, Node> nodes_;
-  std::set<NodeName> removed_;
+  std::shared_ptr<Contents> own_;  // Null in one that watches nothing.
+  Copy seen_ = own_;
   mutable std::optional<std::vector<Address>> workers_;  // Derived when first asked for.
-  ClusterSettings settings_;
-  Format format_ = Format::kV1;
-  Instant pool_resumed_;
-  NodeName controller_;
 
   Signal changed_;
   Scope scope_;

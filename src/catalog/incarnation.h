@@ -22,6 +22,11 @@ class Incarnation {
 
   // Makes this start the latest, if `previous` still is. Call it until it succeeds.
   Task<Result<>> Begin(std::optional<Start> previous, Address peer);
+  // In place of Begin, on a further loop of the process that has begun.
+  void Share(Start own, bool moved) {
+    own_ = std::move(own);
+    moved_ = moved;
+  }
   // Notes it again, if the catalog has lost it.
   Task<Result<>> PutBack();
   // Absent until it has begun.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/replicas.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -34,11 +35,19 @@ bool Context::stalled() const { return failure || stalled_for() >= kLogStall; }
 
 Task<Result<catalog::Database>> Context::Swap(catalog::Database current, catalog::Database next,
                                               std::vector<io::Consensus::Item> conditions) {
+  if (const Shards& shards = commons.shards; !shards.on_main()) {
+    auto swap = [current = std::move(current), next = std::move(next),
+                 conditions = std::move(conditions)](Replicas& main) mutable {
+      return main.context().Swap(std::move(current), std::move(next), std::move(conditions));
+    };
+    co_return co_await shards.Ask(shards.main(), std::move(swap));
+  }
+  while (commons.comparing) co_await commons.compared.Wait();
   if (commons.wound_back.empty()) {
     NEAP_CO_LET(auto swapped,
                 co_await catalog.Swap(current, std::move(next), std::move(conditions)));
     if (swapped.record.version >= current.version) co_return std::move(swapped.record);
-    commons.wound_back.insert(current.id);
+    commons.SetWoundBack(current.id, true);
   }
   co_return Fail(ErrorKind::kUnavailable,
                  "the catalog is older than the replicas on {}, as if restored from a snapshot; "

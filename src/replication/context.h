@@ -62,6 +62,10 @@ struct Commons {
   // While `muted` returns true, every link is down.
   Commons(Replicas& replicas, Services given, std::function<bool()> muted);
 
+  // These tell the host's other loops too, if anything has changed.
+  void SetWoundBack(DbId id, bool found);
+  void NoteRecord(const catalog::Database& record);
+
   Services services;
   Shards shards;
   Uptime started;
@@ -90,7 +94,14 @@ struct Commons {
   Semaphore handover_flushes{4};
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
+  // Each loop has all of the host's, but only the main loop's decide.
   std::set<DbId> wound_back;
+  // On the main loop: some shard has yet to compare the latest listing with its replicas.
+  bool comparing = false;
+  Signal compared;
+  // If there are several shards: the partitions whose records on any of them name this host as
+  // their primary.
+  std::set<DbId> partitions_led;
   // The catalog has been told of any data folder that the host had, and no longer finds.
   bool roll_called = false;
   std::vector<const Context*> folders;
@@ -130,7 +141,7 @@ struct Context : Services, Storage {
     co_return co_await commons.dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
   }
 
-  // One compare-and-swap. Returns the record as it then is, whether or not that applied.
+  // One compare-and-swap, made by the main loop. Returns the record as it then is, whether or not that applied.
   Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next,
                                        std::vector<io::Consensus::Item> conditions = {});
 

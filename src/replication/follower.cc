@@ -29,7 +29,7 @@ Follower::Follower(Context& context, const Store& store, Leader& leader, NodeNam
       store_(store),
       leader_(leader),
       name_(std::move(name)),
-      link_(context.links.To(name_)),
+      link_(context.links.To(name_, store.id())),
       since_(context.runtime.Now()),
       resume_(context.runtime),
       reminder_(context.runtime) {
@@ -71,11 +71,23 @@ Task<> Follower::Run() {
   while (true) {
     io::Patience patience(context_.runtime, 10ms, 500ms);
     while (!attached_) {
-      while (link_->channel() == nullptr) co_await changed_.Wait();
+      for (FollowShard(); link_->channel() == nullptr; FollowShard()) co_await changed_.Wait();
       if (!co_await Attach()) co_await patience.Pause();
     }
     while (attached_) co_await changed_.Wait();
   }
+}
+
+// Only while it is not attached, so what another shard has answered never counts for it.
+void Follower::FollowShard() {
+  NEAP_CHECK(!attached_);
+  std::shared_ptr<Link> link = context_.links.To(name_, store_.id());
+  if (link == link_) return;
+  Rare<"replication: a follower turned out to be on another shard">();
+  Watcher::unlink();
+  link_ = std::move(link);
+  link_->Watch(*this);
+  leader_.OnFollowerChanged();
 }
 
 Task<Result<>> Follower::Attach() {

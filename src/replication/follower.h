@@ -70,6 +70,7 @@ class Follower final : Link::Watcher {
  private:
   void OnLinkChanged() override;
   Task<> Run();
+  void FollowShard();
   Task<Result<>> Attach();
   Task<Result<>> SendSnapshot();
   void Update(bool attached, const Ack& ack);

@@ -35,7 +35,7 @@ void Followers::Adopt(const catalog::Database& record) {
   }
   leavers_.clear();
   for (const catalog::Holder& holder : record.holders) {
-    if (!IsMember(record, holder.host)) leavers_.push_back(context_.links.To(holder.host));
+    if (!IsMember(record, holder.host)) leavers_.push_back(context_.links.To(holder.host, record.id));
   }
   in_sync_ = record.config.in_sync;
 }

@@ -117,7 +117,7 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
       clock_(runtime.Now(), runtime.WallTime()),
       timer_(runtime) {
   handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
-    by_channel_.at(&channel)->OnPong(pong, runtime_.Now());
+    OnPong(*by_channel_.at(&channel), pong);
   });
   timer_.Set(kIdleTick, [this] { Tick(); });
 }
@@ -125,18 +125,65 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
 std::shared_ptr<Link> Links::To(const NodeName& peer) {
   if (links_.empty()) timer_.Set(kTick, [this] { Tick(); });
   std::shared_ptr<Link>& link = links_[peer];
+  if (!link) link = Open(peer, stretch_.empty() ? std::nullopt : std::optional(stretch_.first()));
+  link->unused_ticks_ = 0;
+  return link;
+}
+
+std::shared_ptr<Link> Links::To(const NodeName& peer, DbId db) {
+  std::shared_ptr<Link> first = To(peer);
+  const Stretch theirs{ShardOf(db, first->shards_), first->shards_};
+  if (theirs.count == 1 || (first->for_shard_ && theirs.Owns(*first->for_shard_))) return first;
+  std::shared_ptr<Link>& link = further_[{peer, theirs.first()}];
   if (!link) {
-    link = std::make_shared<Link>(runtime_, last_beat_);
-    link->to_self_ = peer == self_;
-    Dial(peer, *link);
+    Rare<"replication: a further link to a peer's other shard">();
+    link = Open(peer, theirs.first());
+    link->first_ = std::move(first);
   }
   link->unused_ticks_ = 0;
   return link;
 }
 
+std::shared_ptr<Link> Links::Open(const NodeName& peer, std::optional<DbId> for_shard) {
+  auto link = std::make_shared<Link>(runtime_, last_beat_);
+  link->peer_ = peer;
+  link->for_shard_ = for_shard;
+  link->to_self_ = peer == self_;
+  Dial(peer, *link);
+  return link;
+}
+
+void Links::OnPong(Link& link, const Pong& pong) {
+  Link& first = link.first();
+  const std::uint32_t shards = std::min(pong.more_shards, kMostShards - 1) + 1;
+  const bool changed = std::exchange(first.shards_, shards) != shards;
+  link.OnPong(pong, runtime_.Now());
+  if (!changed) return;
+  first.Announce();
+  for (const auto& [key, further] : further_) {
+    if (further->first_.get() == &first) further->Announce();
+  }
+}
+
 void Links::Redial() {
-  for (const auto& [peer, link] : links_) {
-    if (!link->up_ && (!link->channel_ || link->channel_->closed())) Dial(peer, *link);
+  const auto redial = [this](Link& link) {
+    if (!link.up_ && (!link.channel_ || link.channel_->closed())) Dial(link.peer_, link);
+  };
+  for (const auto& [peer, link] : links_) redial(*link);
+  for (const auto& [key, link] : further_) redial(*link);
+}
+
+template <class Map>
+void Links::TendAll(Map& links) {
+  for (auto next = links.begin(); next != links.end();) {
+    const std::shared_ptr<Link>& link = next->second;
+    if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
+      by_channel_.erase(link->channel_.get());
+      next = links.erase(next);
+    } else {
+      Tend(link->peer_, *link);
+      ++next;
+    }
   }
 }
 
@@ -145,16 +192,8 @@ void Links::Tick() {
   Locate();
   CompareClocks();
   NoteLeaps();
-  for (auto next = links_.begin(); next != links_.end();) {
-    const auto& [peer, link] = *next;
-    if (link.use_count() == 1 && ++link->unused_ticks_ > kUnusedTicks) {
-      by_channel_.erase(link->channel_.get());
-      next = links_.erase(next);
-    } else {
-      Tend(peer, *link);
-      ++next;
-    }
-  }
+  TendAll(links_);
+  TendAll(further_);
   timer_.Set(links_.empty() ? kIdleTick : kTick, [this] { Tick(); });
 }
 
@@ -207,6 +246,9 @@ void Links::Tend(const NodeName& peer, Link& link) {
     if (ping_due) Dial(peer, link);
     return;
   }
+  // The peer heard of the upgrade, and started again, before this host had heard.
+  if (link.shards_ > 1 && link.for_shard_ && !link.said_shard_ && runtime_.format() >= Format::kV6)
+    return link.channel_->Close({ErrorKind::kUnknown, "it must be dialled again, for a shard"});
   const std::uint64_t received = link.channel_->received_bytes();
   const bool heard = std::exchange(link.received_bytes_, received) != received;
   link.silent_ticks_ = heard ? 0 : link.silent_ticks_ + 1;
@@ -237,6 +279,8 @@ void Links::Dial(const NodeName& peer, Link& link) {
   link.channel_->OnClose([this, peer, &link, channel = link.channel_.get()](const Error&) {
     if (by_channel_.contains(channel)) OnClosed(peer, link);
   });
+  link.said_shard_ = link.for_shard_ && runtime_.format() >= Format::kV6;
+  if (link.said_shard_) link.channel_->Send(ForShard{*link.for_shard_});
   link.SendPing(runtime_.Now());
   std::ignore = link.channel_->Call(Introduce{self_}, kSilence);  // The reply says nothing.
 }

@@ -1,5 +1,9 @@
 // replication/links.h: the channels that a host dials to its peers, each with one heartbeat for
 // all the databases that use it.
+//
+// A link joins one shard to one shard. The *first* to a peer ends at the one that owns the start of
+// this shard's stretch, which is all that hosts with equally many need. It also speaks for the
+// peer's clock. Each Pong tells how many the peer has, and so which further links there must be.
 #pragma once
 
 #include <deque>
@@ -7,6 +11,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/stretch.h"
 #include "catalog/directory.h"
 #include "clock/leap.h"
 #include "clock/own_clock.h"
@@ -22,7 +27,7 @@ class Link final : public Confirmer {
  public:
   class Watcher : public internal::Linked {
    public:
-    // The link came up, went down or was refused, or the peer's condition changed.
+    // The link came up, went down or was refused, or the peer's condition or shards changed.
     virtual void OnLinkChanged() = 0;
 
    protected:
@@ -73,6 +78,9 @@ class Link final : public Confirmer {
   void Renew(Uptime now);
   [[nodiscard]] Signal& renewed() { return renewed_; }
 
+  // To the same peer.
+  [[nodiscard]] Link& first() { return first_ ? *first_ : *this; }
+
   void Watch(Watcher& watcher) { watchers_.push_back(watcher); }
 
  private:
@@ -93,6 +101,11 @@ class Link final : public Confirmer {
 
   const io::Runtime& runtime_;
   std::shared_ptr<rpc::Channel> channel_;
+  NodeName peer_;
+  std::shared_ptr<Link> first_;  // Unless it is that itself.
+  std::optional<DbId> for_shard_;  // Without one, it ends at the peer's main loop.
+  bool said_shard_ = false;
+  std::uint32_t shards_ = 1;  // The peer's, as last heard. Only the first link's counts.
   std::string machine_;  // That it was dialled at.
   bool to_self_ = false;
   bool late_ = false;  // The last Pong was.
@@ -132,6 +145,10 @@ class Links {
 
   // It is kept up, and dialled again when need be, until a while after the last copy is gone.
   [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer);
+  // The same, to the shard that has this database, as far as is known. Ask again when it changes.
+  [[nodiscard]] std::shared_ptr<Link> To(const NodeName& peer, DbId db);
+  // Before there is any link.
+  void set_stretch(Stretch stretch) { stretch_ = stretch; }
 
   // Dials the peers that hung up, refused or had no address, without waiting for the next
   // heartbeat.
@@ -174,10 +191,15 @@ class Links {
   }
   // For what peers send back over links.
   [[nodiscard]] rpc::Handlers& handlers() { return handlers_; }
+  // The first to each peer.
   [[nodiscard]] const std::map<NodeName, std::shared_ptr<Link>>& all() const { return links_; }
 
  private:
+  [[nodiscard]] std::shared_ptr<Link> Open(const NodeName& peer, std::optional<DbId> for_shard);
+  void OnPong(Link& link, const Pong& pong);
   void Tick();
+  template <class Map>
+  void TendAll(Map& links);
   void Locate();
   void CompareClocks();
   void LinkToOtherMachines();
@@ -198,6 +220,8 @@ class Links {
   Signal leaps_changed_;
   rpc::Handlers handlers_;
   std::map<NodeName, std::shared_ptr<Link>> links_;
+  std::map<std::pair<NodeName, DbId>, std::shared_ptr<Link>> further_;
+  Stretch stretch_;
   std::map<const rpc::Channel*, Link*> by_channel_;
   std::int64_t ticks_ = 0;
   std::int64_t clock_heard_tick_ = 0;

@@ -2,6 +2,7 @@
 //
 // A host dials each peer that backs its databases, and that one channel carries the heartbeats and
 // the logs of all of them. Its order is what keeps leases simple: a Pong cannot overtake a Detach.
+// Where hosts have several shards, each pair of shards that share a database has its own.
 #pragma once
 
 #include <cstdint>
@@ -54,6 +55,16 @@ struct Pong {
   Condition condition;  // Of its first folder.
   std::optional<Uptime> answered;
   std::vector<Condition> more;  // Of any others.
+
+  static constexpr std::size_t kFieldsInV5 = 5;
+
+  std::uint32_t more_shards = 0;  // Than one.
+};
+
+// From format 6, before a link's first Ping: the shard that owns this id is to have the link.
+struct ForShard {
+  static constexpr rpc::Type kType = 12;
+  DbId id{};
 };
 
 struct Attached {

@@ -21,10 +21,10 @@ Replica::Replica(Context& context, DbId id)
 
 void Replica::Confirm(const catalog::Database& record) {
   if (!confirmed() && record.version < store_.record().version) {
-    context_.commons.wound_back.insert(store_.id());
+    context_.commons.SetWoundBack(store_.id(), true);
     return;
   }
-  if (record.version >= store_.record().version) context_.commons.wound_back.erase(store_.id());
+  if (record.version >= store_.record().version) context_.commons.SetWoundBack(store_.id(), false);
   if (!confirmed()) {
     DisqualifyIfSuperseded(record);
     Enter(store_.member() ? State::kSeeking : State::kDismissed);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
 #include "catalog/splits.h"
@@ -70,12 +71,6 @@ Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limit
   };
   commons_.detouring.set_detour(detour);
   for (const Storage& folder : folders) folder.files.set_detour(detour);
-}
-
-void Replicas::FollowCatalog() {
-  scope_.Spawn(context_.catalog.Follow(
-      context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
-      [this] { OnListed(); }, [this] { return PrepareForListing(); }));
 }
 
 Task<Result<>> Replicas::Open() {
@@ -147,6 +142,7 @@ std::vector<DbId> Replicas::ids() const {
 }
 
 Replica& Replicas::Ensure(DbId id, Context& folder) {
+  NEAP_CHECK(shards().Owns(id));
   std::shared_ptr<Replica>& replica = replicas_[id];
   if (!replica) replica = std::make_shared<Replica>(folder, id);
   return *replica;
@@ -154,6 +150,8 @@ Replica& Replicas::Ensure(DbId id, Context& folder) {
 
 Result<std::shared_ptr<Replica>> Replicas::Require(DbId id) const {
   if (const auto found = replicas_.find(id); found != replicas_.end()) return found->second;
+  if (!shards().Owns(id))
+    return Fail(ErrorKind::kUnavailable, "another shard of {} would have it", context_.self);
   return Fail(ErrorKind::kUnavailable, "{} has no replica of it", context_.self);
 }
 
@@ -163,7 +161,9 @@ void Replicas::SetCondition(bool Condition::* flag, bool value, Context* folder)
     if (folder != nullptr && folder != &context) continue;
     changed |= std::exchange(context.condition.*flag, value) != value;
   }
-  if (changed) Reconsider();
+  if (!changed) return;
+  Reconsider();
+  ShareFolders();
 }
 
 void Replicas::Reconsider() {
@@ -303,6 +303,7 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
     if (sessions_.Find(channel) == nullptr) context_.links.Redial();
     sessions_.OnPing(channel, ping);
   });
+  handlers.On<ForShard>([](rpc::Channel&, ForShard) {});  // It has brought its channel here.
   handlers.On<Introduce>([this](rpc::Channel& channel, Introduce told) -> Task<Result<rpc::Done>> {
     if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
     co_return rpc::Done{};

@@ -1,4 +1,4 @@
-// replication/replicas.h: all the replicas on one host. It recovers them from the disk, follows the
+// replication/replicas.h: all the replicas on one shard. It recovers them from the disk, follows the
 // host's part of the catalog, and passes each message to the replica that it is for.
 //
 // A replica is created only on the catalog's word, never on a peer's: a primary that was deposed
@@ -33,9 +33,11 @@ class Replicas {
 
   Replicas(Services services, const std::vector<Storage>& folders, Limits limits);
 
+  // On each loop of a host that has several shards, before Open. See Shards::Join.
+  void Join(std::vector<Shards::Member> members, std::uint32_t own);
   // Opens each folder's file store and log. Of several, it does without one whose disk fails.
   Task<Result<>> Open();
-  // Once this start is in the catalog. It may fetch its part while the log is still being opened.
+  // On the main loop, once this start is in the catalog. It may fetch its part while the log is still being opened.
   void FollowCatalog();
   // Takes part in replication, until every folder has failed.
   Task<Error> Run(rpc::Handlers& handlers);
@@ -49,6 +51,16 @@ class Replicas {
   [[nodiscard]] Primary* PrimaryOf(DbId id) const;
   // The one that this host is a member of.
   [[nodiscard]] Replica* Find(const std::string& name) const;
+  // The same one's record, on whichever shard.
+  Task<std::optional<catalog::Database>> FindOnHost(std::string name);
+  // On the main loop: the database of that name that the catalog has given this host.
+  [[nodiscard]] std::optional<DbId> IdOf(const std::string& name) const;
+  // Whether the record of the partition's replica, on whichever shard, names this host as primary.
+  [[nodiscard]] bool HostLeads(DbId partition) const;
+  // Whether a request for the database, if it is for that host, is for this very shard.
+  [[nodiscard]] bool IsHere(const NodeName& host, DbId id) const {
+    return host == context_.self && shards().Owns(id);
+  }
   [[nodiscard]] std::optional<DbId> AnyMember() const;
   // The replicas that the latest listing of the catalog has not shown.
   [[nodiscard]] const std::set<DbId>& unseen() const { return unseen_; }
@@ -76,8 +88,10 @@ class Replicas {
   [[nodiscard]] bool all_known() const { return all_opened() && commons_.roll_called; }
   [[nodiscard]] catalog::Load load() const;
 
-  // For the folder, or else for all.
+  // For the folder, or else for all. The main loop sets it for every shard.
   void SetCondition(bool Condition::* flag, bool value, Context* folder = nullptr);
+  // The main loop tells its shards what it has found out about the folders.
+  void ShareFolders();
   // The folder's replicas take no more part, and are never said to be purged.
   void GiveUp(Context& folder, const Error& why);
   // Has every primary look again at the host's condition and the engines' shared settings.
@@ -91,6 +105,9 @@ class Replicas {
   Task<Result<>> OpenOneOfSeveral(Shelf& shelf);
   Task<> WatchForStalls();
   Task<> PrepareForListing();
+  Task<> PrepareShardsForListing();
+  void Deal(DbId id, const catalog::Database* record);
+  Task<> AwaitComparison(std::uint64_t listing);
   Context& ChooseFolder(const catalog::Database& record);
   // It is made in `folder` if there is none.
   Replica& Ensure(DbId id, Context& folder);
@@ -120,6 +137,7 @@ class Replicas {
   bool running_ = false;
   Signal began_running_;
   bool listed_ = false;
+  std::uint64_t listings_ = 0;
   std::set<DbId> unlisted_;  // Not in this host's part of the catalog, as far as it has heard.
   std::set<DbId> unseen_;
   std::set<DbId> unrecorded_;  // The catalog has been found to lack them altogether.

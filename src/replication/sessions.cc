@@ -24,6 +24,7 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
   Pong pong{ping.sent, clock_.Read(runtime_.Now(), runtime_.WallTime()), Told(conditions_.front()),
             runtime_.Now()};
   std::ranges::transform(conditions_ | std::views::drop(1), std::back_inserter(pong.more), Told);
+  pong.more_shards = shards_ - 1;
   channel.Send(pong);
   if (!timer_.pending()) timer_.Set(kTick, [this] { Tick(); });
 }
@@ -31,6 +32,7 @@ void Sessions::OnPing(rpc::Channel& channel, const Ping& ping) {
 Session& Sessions::Open(rpc::Channel& channel) {
   Session*& session = by_channel_[&channel];
   if (session != nullptr) return *session;
+  channel.Pin();
   session = &sessions_.emplace_back(channel.shared_from_this());
   channel.OnClose([this, &channel, opened = std::prev(sessions_.end())](const Error&) {
     if (Find(channel) == nullptr) return;

@@ -63,6 +63,9 @@ class Sessions {
         muted_(std::move(muted)),
         timer_(runtime) {}
 
+  // The host's number of them.
+  void set_shards(std::uint32_t count) { shards_ = count; }
+
   void OnPing(rpc::Channel& channel, const Ping& ping);
   // Null unless a Ping has come over the channel.
   [[nodiscard]] Session* Find(const rpc::Channel& channel) const;
@@ -79,6 +82,7 @@ class Sessions {
   clock::OwnClock& clock_;
   std::vector<const Condition*> conditions_;
   std::function<bool()> muted_;
+  std::uint32_t shards_ = 1;
   std::list<Session> sessions_;
   std::map<const rpc::Channel*, Session*> by_channel_;
   io::Timer timer_;

@@ -67,6 +67,7 @@ void Store::OnRecordsLost() {
 void Store::OnOpened(std::vector<files::FileRef> files) {
   member_ = IsMember(record_, context_.self);
   context_.load.Add(record_, context_.self);
+  context_.commons.NoteRecord(record_);
   const auto holder = std::ranges::find(record_.holders, context_.self, &catalog::Holder::host);
   if (holder != record_.holders.end()) noted_on_disk_ = holder->purged_through;
   opened_beside_set_aside_ = context_.log.set_aside().any();
@@ -198,6 +199,7 @@ void Store::SetRecord(catalog::Database record) {
   context_.load.Add(record, context_.self);
   context_.load.Remove(record_, context_.self);
   record_ = std::move(record);
+  context_.commons.NoteRecord(record_);
   member_ = IsMember(record_, context_.self);
   if (member_ && !erasing_) Write(Serialize(record_));
 }

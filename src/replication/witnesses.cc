@@ -4,7 +4,8 @@
 
 namespace neap::replication {
 
-void Witnesses::Hear(Link& link) {
+void Witnesses::Hear(Link& any) {
+  Link& link = any.first();
   const auto same = [&](const Link* other) { return links_.ShareAClock(link, *other); };
   if (link.channel() == nullptr || links_.SharesOurClock(link) ||
       std::ranges::any_of(heard_, same)) {

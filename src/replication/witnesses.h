@@ -18,7 +18,7 @@ class Witnesses {
       : links_(links), now_(now), arbiter_(arbiter) {}
 
   // It counts if it is up, and its clock is neither this host's nor one that was heard already.
-  void Hear(Link& link);
+  void Hear(Link& any);
   // Hears any other hosts that there are links to, until there are two clocks.
   void Complete();
 

@@ -83,18 +83,77 @@ std::shared_ptr<Channel> Channel::Dial(io::Runtime& runtime, io::Network& networ
   return channel;
 }
 
-Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers)
+Channel::Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers,
+                 Origin origin)
     : runtime_(runtime),
       stream_(std::move(stream)),
       handlers_(handlers),
+      origin_(origin),
       ending_(runtime),
-      flush_(runtime) {
+      flush_(runtime),
+      greeted_(origin == Origin::kMoved) {
   stream_->Start(*this);
-  stream_->Write(Bytes(nullptr, kGreeting));
+  if (!greeted_) stream_->Write(Bytes(nullptr, kGreeting));
 }
 
 Channel::~Channel() {
   if (stream_) Disconnect({ErrorKind::kUnknown, "the connection was closed"});
+}
+
+Task<Result<Bytes>> Channel::PassOn(const Request& request, Duration limit) {
+  auto pending = Expect(limit);
+  if (!closed()) WriteEncoded({Kind::kRequest, request.type, pending->call}, request.body);
+  return AwaitBody(std::move(pending));
+}
+
+Task<Result<Bytes>> Channel::AwaitBody(std::unique_ptr<Pending> pending) {
+  while (!pending->reply) co_await pending->finished.Wait();
+  co_return *std::move(pending->reply);
+}
+
+void Channel::AnswerWith(const Request& request, Task<Result<Bytes>> answer) {
+  answers_.Spawn(WriteAnswer({Kind::kReply, request.type, request.call}, std::move(answer)));
+}
+
+Task<> Channel::WriteAnswer(Header header, Task<Result<Bytes>> answer) {
+  const Result<Bytes> reply = co_await answer;
+  if (reply) co_return WriteEncoded(header, *reply);
+  Write({Kind::kFailure, header.type, header.call}, reply.error());
+}
+
+void Channel::WriteEncoded(const Header& header, const Bytes& body) {
+  if (!stream_) return;
+  const std::size_t start = BeginFrame(header);
+  const std::vector<Encoder::Insert> inserts{{out_.size(), body}};
+  if (FrameBytes(start, inserts) > kMaxMessageBytes) return Withhold(start, header);
+  if (body.size() >= kFlushBytes) return EndLargeFrame(start, inserts);
+  out_.append(body.view());
+  EndFrame(start);
+}
+
+bool Channel::movable() const {
+  const bool accepted = origin_ == Origin::kAccepted || origin_ == Origin::kMoved;
+  return accepted && !pinned_ && !closed() && pending_.empty() && answers_.empty() &&
+         lasting_answers_.empty() && (!pieces_ || (pieces_->sender.idle() && pieces_->joiner.idle()));
+}
+
+void Channel::MoveOut(const Request& request, Mover mover) {
+  NEAP_CHECK(movable());
+  move_out_ = [this, request, mover = std::move(mover)](std::string_view rest) {
+    Flush();
+    Unread unread{request, std::string(rest)};
+    std::unique_ptr<io::Stream> stream = std::move(stream_);
+    End({ErrorKind::kUnknown, "it has moved to another loop"});
+    mover(std::move(stream), std::move(unread));
+  };
+}
+
+void Channel::Resume(const Unread& unread) {
+  const auto self = shared_from_this();
+  if (const Result<> taken = Take(unread.first); !taken) Close(taken.error());
+  NEAP_CHECK(!move_out_);
+  RunReady();
+  OnData(unread.rest);
 }
 
 Task<Result<>> Channel::Greeted(Duration limit) {
@@ -115,7 +174,10 @@ Task<> Channel::Closed() {
 }
 
 void Channel::Close(const Error& why) {
-  if (!stream_) return;
+  if (stream_) End(why);
+}
+
+void Channel::End(const Error& why) {
   Disconnect(why);
   // Later, because the caller may be one of the tasks that this cancels.
   ending_.Set(Duration::zero(), [this, why] {
@@ -307,6 +369,7 @@ void Channel::OnData(std::string_view bytes) {
   // Once `self` is the only owner, nobody is listening.
   while (!bytes.empty() && stream_ && self.use_count() > 1) {
     if (const Result<> consumed = Consume(bytes); !consumed) Close(consumed.error());
+    if (move_out_) return std::exchange(move_out_, {})(bytes);
     RunReady();
   }
 }
@@ -368,13 +431,7 @@ Result<> Channel::Dispatch(const Bytes& frame) {
       SendPieces();
       return {};
     }
-    if (handlers_ != nullptr && handlers_->by_type_.contains(header.type)) {
-      return handlers_->by_type_.at(header.type)(*this, header.call, body);
-    }
-    const Failure unknown = Fail(ErrorKind::kInvalid, "this node takes no message {}", header.type);
-    if (header.call == 0) return unknown;
-    Write({Kind::kFailure, header.type, header.call}, unknown.value());
-    return {};
+    return Take({header.type, header.call, body});
   }
 
   if (header.type == kWantedType) {
@@ -392,6 +449,20 @@ Result<> Channel::Dispatch(const Bytes& frame) {
     NEAP_LET(Error error, Decode<Error>(body));
     found->second->Finish(Failure(std::move(error)));
   }
+  return {};
+}
+
+Result<> Channel::Take(const Request& request) {
+  if (handlers_ != nullptr) {
+    const bool divertible = handlers_->divert_ && origin_ != Origin::kInside && !winding_down_;
+    if (divertible && handlers_->divert_(*this, request)) return {};
+    const auto handler = handlers_->by_type_.find(request.type);
+    if (handler != handlers_->by_type_.end())
+      return handler->second(*this, request.call, request.body);
+  }
+  const Failure unknown = Fail(ErrorKind::kInvalid, "this node takes no message {}", request.type);
+  if (request.call == 0) return unknown;
+  Write({Kind::kFailure, request.type, request.call}, unknown.value());
   return {};
 }
 

@@ -59,6 +59,19 @@ struct Peer {
 
 class Channel;
 
+// A message as it came, for passing on.
+struct Request {
+  Type type = 0;
+  std::uint64_t call = 0;  // Zero if no reply is wanted.
+  Bytes body;
+};
+
+// What is left of a channel that goes on elsewhere, beside its stream.
+struct Unread {
+  Request first;
+  std::string rest;
+};
+
 // What to do with each type of message. It must outlive the channels that use it.
 class Handlers {
  public:
@@ -68,18 +81,33 @@ class Handlers {
   void On(Handle handle);
   // Hangs up on a caller that wants a node of another name, before taking any of its messages.
   void AnswerAs(NodeName name);
+  // `divert` sees each message first, and returns whether it has dealt with it.
+  void set_divert(std::function<bool(Channel&, const Request&)> divert) {
+    divert_ = std::move(divert);
+  }
+  [[nodiscard]] bool Has(Type type) const { return by_type_.contains(type); }
 
  private:
   friend class Channel;
   using Raw = std::function<Result<>(Channel&, std::uint64_t call, const Bytes& body)>;
 
   std::map<Type, Raw> by_type_;
+  std::function<bool(Channel&, const Request&)> divert_;
 };
 
 class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::Receiver {
  public:
+  using Mover = std::function<void(std::unique_ptr<io::Stream>, Unread)>;
+  enum class Origin : std::uint8_t {
+    kDialled,
+    kAccepted,
+    kMoved,   // It was accepted on another loop, and has been greeted.
+    kInside,  // Another loop of this node is at the other end. Nothing is diverted.
+  };
+
   // Create with make_shared. It closes when its last owner lets go. `handlers` may be null.
-  Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers);
+  Channel(io::Runtime& runtime, std::unique_ptr<io::Stream> stream, const Handlers* handlers,
+          Origin origin = Origin::kDialled);
   ~Channel();
 
   // If another node answers, the channel closes and its calls fail with kUnavailable.
@@ -102,6 +130,18 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     if (!closed()) Write({Kind::kRequest, Message::kType, pending->call}, message);
     return Await<typename Message::Reply>(std::move(pending));
   }
+
+  // These are for a divert. As Call, of a call that came over another channel.
+  Task<Result<Bytes>> PassOn(const Request& request, Duration limit);
+  // Replies with what `answer` gives, which is encoded already.
+  void AnswerWith(const Request& request, Task<Result<Bytes>> answer);
+  // Whether it was accepted, and nothing here depends on it.
+  [[nodiscard]] bool movable() const;
+  // It closes, but gives up its stream. Another channel goes on with that, by Resume.
+  void MoveOut(const Request& request, Mover mover);
+  void Resume(const Unread& unread);
+  // It is never movable again, since the other side relies on who answers.
+  void Pin() { pinned_ = true; }
 
   // Waits to hear from the other side. Until then, not sending is the way to know what it got.
   Task<Result<>> Greeted(Duration limit);
@@ -185,6 +225,9 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
     }
   }
 
+  static Task<Result<Bytes>> AwaitBody(std::unique_ptr<Pending> pending);
+  Task<> WriteAnswer(Header header, Task<Result<Bytes>> answer);
+  void WriteEncoded(const Header& header, const Bytes& body);
   std::unique_ptr<Pending> Expect(Duration limit);
   std::size_t BeginFrame(const Header& header);
   [[nodiscard]] std::size_t FrameBytes(std::size_t start,
@@ -202,6 +245,7 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   void Flush();
   void BeginWindingDown(const Error& why);
   void TellClosed(const Error& why);
+  void End(const Error& why);
   void Disconnect(const Error& why);
   void FailCalls(const Error& why);
 
@@ -211,11 +255,15 @@ class Channel final : public std::enable_shared_from_this<Channel>, io::Stream::
   Result<> Consume(std::string_view& bytes);
   void GrowFrame(std::size_t size);
   Result<> Dispatch(const Bytes& frame);
+  Result<> Take(const Request& request);
   Result<> TakePiece(const Bytes& body);
 
   io::Runtime& runtime_;
   std::unique_ptr<io::Stream> stream_;
   const Handlers* handlers_;
+  const Origin origin_;
+  bool pinned_ = false;
+  std::function<void(std::string_view rest)> move_out_;
   std::vector<std::function<void(const Error&)>> on_close_;
   std::function<void()> on_hang_up_;
   std::string why_closed_;

@@ -35,6 +35,7 @@ class PieceSender {
   [[nodiscard]] std::optional<Piece> Next(Uptime now);
   // The oldest that was under way has arrived.
   void OnTaken(Uptime now);
+  [[nodiscard]] bool idle() const { return frames_.empty() && under_way_.empty(); }
 
  private:
   static constexpr std::size_t kLeastWindowBytes = 4 * kPieceBytes;
@@ -64,6 +65,7 @@ class PieceJoiner {
  public:
   // Gives the frame, if that was its last piece.
   [[nodiscard]] std::optional<Bytes> Add(const Piece& piece);
+  [[nodiscard]] bool idle() const { return unfinished_.empty(); }
 
  private:
   std::map<std::uint64_t, std::string> unfinished_;

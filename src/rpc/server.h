@@ -18,6 +18,8 @@ class Server {
   ~Server();
 
   Result<> Listen(io::Network& network, const Address& address);
+  // Serves a stream that it did not listen for.
+  std::shared_ptr<Channel> Take(std::unique_ptr<io::Stream> stream, Channel::Origin origin);
 
  private:
   io::Runtime& runtime_;

@@ -36,16 +36,6 @@ Task<Result<Sightings>> FirstToSucceed(std::vector<Task<Result<Sightings>>> task
 
 }  // namespace
 
-bool Succeeds(const catalog::Database& later, DbId earlier) {
-  return std::ranges::count(later.predecessors, earlier) > 0;
-}
-
-bool Newer(const catalog::Database& one, const catalog::Database& other) {
-  if (one.id == other.id) return one.version > other.version;
-  // Format 1 lists no predecessors, and later ones only the last few.
-  return !Succeeds(other, one.id) && (Succeeds(one, other.id) || one.created > other.created);
-}
-
 void Search::Serve(rpc::Handlers& handlers) {
   handlers.On<Scout>([this](rpc::Channel&, Scout request) { return Answer(std::move(request)); });
 }
@@ -157,7 +147,7 @@ Task<Result<Sightings>> Search::Answer(Scout request) {
   if (!context_.directory.ready()) co_return Fail(ErrorKind::kUnavailable, "it is starting");
   Sightings seen;
   for (const std::string& name : request.names) {
-    if (const auto* replica = replicas_.Find(name)) seen.records.push_back(replica->record());
+    if (auto record = co_await replicas_.FindOnHost(name)) seen.records.push_back(*std::move(record));
   }
   std::vector<Task<Result<Sightings>>> calls;
   calls.reserve(request.others.size());

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/namesakes.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -28,11 +29,6 @@ struct Scout {
   std::vector<std::string> names;
   std::vector<NodeName> others;
 };
-
-// Whether `later` lists `earlier` as a database that had its name, which proves that one dropped.
-[[nodiscard]] bool Succeeds(const catalog::Database& later, DbId earlier);
-// Of two records with one name. Versions order only those of one database.
-[[nodiscard]] bool Newer(const catalog::Database& one, const catalog::Database& other);
 
 class Search {
  public:
