@@ -113,7 +113,8 @@ void Archivist::Review(const Vault& vault) {
       writers_.try_emplace(id, shared_, replica, archive);
   }
   for (auto& [id, writer] : writers_) writer.Review(vault);
-  if (context_.directory.controller() != context_.self) return janitor_.reset();
+  if (context_.directory.controller() != context_.self || !replicas_.shards().on_main())
+    return janitor_.reset();
   if (!janitor_) janitor_.emplace(context_, hooks_.tell_time);
   janitor_->Review(vault);
 }

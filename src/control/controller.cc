@@ -20,7 +20,7 @@ constexpr std::size_t kWitnesses = 4;
 // However many hosts ask, it tries the catalog no more often while that answers.
 constexpr Duration kCatalogCheckGap = 5s;
 
-Task<Result<Usage>> Ready(Usage usage) { co_return usage; }
+Task<Result<Usage>> Ready(Task<Usage> usage) { co_return co_await usage; }
 
 Task<Result<rpc::Done>> Pong(Result<> fit) {
   NEAP_CO_TRY(fit);
@@ -47,7 +47,7 @@ Controller::Controller(io::Runtime& runtime, io::Network& network, catalog::Cata
   scope_.Spawn(Run());
 }
 
-void Controller::Serve(rpc::Handlers& handlers, std::function<Usage()> usage,
+void Controller::Serve(rpc::Handlers& handlers, std::function<Task<Usage>()> usage,
                        std::function<Result<>()> fit) {
   handlers.On<Ping>([fit = std::move(fit)](rpc::Channel&, Ping) { return Pong(fit()); });
   handlers.On<GetUsage>(

@@ -26,7 +26,7 @@ class Controller {
   // Answers whichever host is in office. `usage` is this host's. `fit` fails
   // with kSystem if its copies should be replaced now.
   static void Serve(
-      rpc::Handlers& handlers, std::function<Usage()> usage,
+      rpc::Handlers& handlers, std::function<Task<Usage>()> usage,
       std::function<Result<>()> fit = [] { return Result<>(); });
 
   // Answers for its lookout and its steward, and takes others' tips. It must outlive the handlers'

@@ -74,18 +74,6 @@ Task<Instant> Consulted(CommonTime& time) {
   co_return time.Now();
 }
 
-// For records of numbers, and of such records.
-template <class T>
-void AddTo(T& sum, const T& more) {
-  if constexpr (std::is_arithmetic_v<T>) {
-    sum += more;
-  } else {
-    [&]<std::size_t... kField>(std::index_sequence<kField...>) {
-      (AddTo(boost::pfr::get<kField>(sum), boost::pfr::get<kField>(more)), ...);
-    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
-  }
-}
-
 // The loop is busy while it has their reads confirmed, and a desk that it displaced during a visit
 // would hold up all the others.
 std::size_t MostDesks(const Options& options) {

@@ -35,27 +35,6 @@ class Importers;
 
 namespace neap::host {
 
-struct Options {
-  catalog::Node self;
-  std::size_t memory_bytes =
-      512 * kMiB;  // For the unflushed writes of the databases that it leads.
-  std::size_t cache_bytes = 512 * kMiB;
-  std::size_t request_bytes = tenancy::Shares::kDefaultMemoryBytes;  // And for replies.
-  std::optional<std::uint64_t> open_file_limit;                      // The process's.
-  catalog::ClusterId cluster{};
-  std::function<io::CredentialsReport()> credentials;
-  std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
-  std::size_t cores = 1;
-  bool restless = false;  // See redis::Server::Options.
-  // Answers reads while a lease holds, without asking the followers. That saves each read a round
-  // trip. It is off since a machine whose clocks stood still in a pause then serves old values.
-  // Turn it on where hosts are far apart and that can't happen. See journal/confirmed-reads.md.
-  bool reads_by_lease = false;
-  std::vector<FolderId> given_up;  // Data folders that have been wiped or destroyed.
-  std::uint64_t boot = 0;          // Of its machine, or zero if that is unknown. See clock::Mark.
-  archive::OpenStore open_store;
-};
-
 // It may be destroyed at any moment, once its tasks have been cancelled.
 class Host {
  public:

@@ -195,6 +195,7 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
   if (request.ids.empty()) request.ids = replicas_.ids();
   std::vector<ReplicaReport> reports;
   for (const DbId id : request.ids) {
+    if (!replicas_.shards().Owns(id)) continue;  // The owner is asked too.
     const Replica* const replica = replicas_.Find(id);
     if (replica == nullptr && !replicas_.all_known()) reports.push_back(DescribeUnseen(id));
     if (replica == nullptr) continue;
@@ -207,10 +208,9 @@ Task<Result<std::vector<ReplicaReport>>> Office::Answer(DescribeReplicas request
 Task<Result<Outlook>> Office::Answer(Forecast request) { return LookAhead(replicas_, request); }
 
 Task<Result<catalog::Database>> Office::Answer(FindDatabase request) {
-  const Replica* const replica = replicas_.Find(request.name);
-  if (replica == nullptr)
-    co_return Fail(ErrorKind::kNotFound, "{} has no such database", context_.self);
-  co_return replica->record();
+  std::optional<catalog::Database> record = co_await replicas_.FindOnHost(std::move(request.name));
+  if (!record) co_return Fail(ErrorKind::kNotFound, "{} has no such database", context_.self);
+  co_return *std::move(record);
 }
 
 Task<Result<ReplicaReport>> Office::Answer(Scour request) {

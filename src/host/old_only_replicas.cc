@@ -22,25 +22,35 @@ bool CountsAsSound(const replication::Replica& replica) {
          replica.store().standing() != replication::Standing::kUnsound;
 }
 
-bool FallsShort(replication::Replicas& replicas, const LogEnd& end, bool folder_missing) {
-  if (const replication::Replica* const replica = replicas.Find(end.db)) {
+Task<bool> FallsShort(replication::Replicas& replicas, LogEnd end, bool folder_missing) {
+  const auto look = [end](replication::Replicas& shard) -> std::optional<bool> {
+    const replication::Replica* const replica = shard.Find(end.db);
+    if (replica == nullptr) return std::nullopt;
     return CountsAsSound(*replica) && replica->store().history().last() < end.committed;
-  }
-  return !folder_missing &&
-         std::ranges::all_of(replicas.contexts(), [&](replication::Context& folder) {
-           return folder.opened && !folder.failure && !folder.log.set_aside().MayHold(end.db);
-         });
+  };
+  const replication::Shards& shards = replicas.shards();
+  if (const std::optional<bool> found = co_await shards.Ask(shards.Of(end.db), look))
+    co_return *found;
+  co_return !folder_missing &&
+      std::ranges::all_of(replicas.contexts(), [&](replication::Context& folder) {
+    return folder.opened && !folder.failure && !folder.log.set_aside().MayHold(end.db);
+  });
 }
 
 // Only the logs that were written last are noted, and they stand for all. The one that showed it
 // goes last, so that it shows it again after a crash.
-void DisqualifyAll(replication::Replicas& replicas, DbId last) {
-  std::vector<DbId> ids = replicas.ids();
-  std::ranges::partition(ids, [last](DbId id) { return id != last; });
-  for (const DbId id : ids) {
-    replication::Replica& replica = *replicas.Find(id);
-    if (CountsAsSound(replica)) replica.store().Disqualify();
-  }
+Task<> DisqualifyAll(replication::Replicas& replicas, DbId last) {
+  const auto disqualify = [last](bool others) {
+    return [last, others](replication::Replicas& shard) -> Task<> {
+      for (const auto& [id, replica] : shard.all()) {
+        if ((id != last) == others && CountsAsSound(*replica)) replica->store().Disqualify();
+      }
+      // Its records then reach the log before its answer does.
+      if (shard.shards().several()) co_await io::Yield(shard.context().runtime);
+    };
+  };
+  co_await replicas.shards().AskAll(disqualify(true));
+  co_await replicas.shards().AskAll(disqualify(false));
 }
 
 Task<Result<>> TryToDisqualify(replication::Replicas& replicas, Promise<bool> opened,
@@ -55,13 +65,13 @@ Task<Result<>> TryToDisqualify(replication::Replicas& replicas, Promise<bool> op
     if (!record && record.error().kind != ErrorKind::kNotFound) co_return Failure(record.error());
     if (!record || record->config.in_sync != std::vector{context.self}) continue;
     co_await opened.Get();
-    if (!FallsShort(replicas, end, folder_missing)) continue;
+    if (!co_await FallsShort(replicas, end, folder_missing)) continue;
     spdlog::warn(
         "this data folder is an old copy: it lacks writes that '{}' acknowledged. Its databases "
         "with one replica will wait. Start the host on its newer folder, or if that is gone, run "
         "`neap db accept-loss` for each",
         record->name);
-    DisqualifyAll(replicas, end.db);
+    co_await DisqualifyAll(replicas, end.db);
     break;
   }
   co_return {};

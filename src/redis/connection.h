@@ -18,6 +18,8 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
              std::function<void()> finished);
   ~Connection();
 
+  // What was received before it had the stream.
+  void TakeFirstInput(std::string_view bytes) { OnData(bytes); }
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
   // Asked once in each kPatrolPause. Whether it must be destroyed, whatever it is doing.

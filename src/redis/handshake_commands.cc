@@ -1,5 +1,6 @@
 // The commands that set a connection up, test it and end it.
 #include "redis/arguments.h"
+#include "redis/first_login.h"
 #include "redis/limits.h"
 #include "redis/session_commands.h"
 #include "redis/spanning.h"
@@ -7,8 +8,6 @@
 namespace neap::redis {
 namespace {
 
-// What a client that has no user name sends for one.
-constexpr std::string_view kNoUser = "default";
 // Slows guessing, and the catalog lookups that wrong names cause.
 constexpr Duration kWrongPasswordDelay = 20ms;
 

@@ -24,7 +24,7 @@ class Lobby {
     commons.close = std::bind_front(&Lobby::Finish, this);
   }
 
-  void Admit(std::unique_ptr<io::Stream> stream) {
+  void Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {
     if (connections_.size() >=
         std::min(commons.options.max_connections, commons.options.descriptors)) {
       ++commons.counters.limit_refusals;
@@ -35,8 +35,13 @@ class Lobby {
       connections_.erase(ConnectionId{*commons.guests.begin()});
     }
     const ConnectionId id = commons.options.ids_after + ++commons.counters.accepted_connections;
-    connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); });
+    Connection& connection =
+        connections_.try_emplace(id, commons, id, std::move(stream), [this, id] { Finish(id); })
+            .first->second;
     if (patrol_.empty()) patrol_.Spawn(Patrol());
+    if (input.empty()) return;
+    RunReady();  // It then waits for input, as if that were still to come.
+    connection.TakeFirstInput(input);
   }
 
   Task<> Drain() {
@@ -89,11 +94,17 @@ Server::Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, 
 Server::~Server() = default;
 
 Result<> Server::Listen(io::Network& network, const Address& address) {
-  lobby_->commons.address = address;
+  set_address(address);
   lobby_->commons.desks.Start(network);
-  NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants,
-                                     std::bind_front(&Lobby::Admit, lobby_.get())));
+  const auto admit = [this](std::unique_ptr<io::Stream> stream) { Admit(std::move(stream), {}); };
+  NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants, admit));
   return {};
+}
+
+void Server::set_address(const Address& address) { lobby_->commons.address = address; }
+
+void Server::Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {
+  lobby_->Admit(std::move(stream), input);
 }
 
 Task<> Server::Drain() {

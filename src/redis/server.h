@@ -56,6 +56,10 @@ class Server {
   ~Server();
 
   Result<> Listen(io::Network& network, const Address& address);
+  // In place of listening, for a server whose connections are accepted elsewhere.
+  void set_address(const Address& address);
+  // `input` has been received already. Not to be called from a task.
+  void Admit(std::unique_ptr<io::Stream> stream, std::string_view input);
 
   // Stops listening, answers the requests that have arrived, and closes each connection between
   // two of them. Returns when all are closed, which takes a couple of seconds at most.

@@ -133,6 +133,13 @@ Task<Result<rpc::Done>> Splits::Prepare(DbId child) {
   context_.catalog.consensus().CheckWatches();
   for (const Uptime until = runtime.Now() + kPrepareLimit; runtime.Now() < until;
        co_await io::Sleep(runtime, kLook)) {
+    const Replica* const replica = ChildAtHand(child);
+    if (replica == nullptr) continue;
+    // Only a file's own shard can keep it while it is linked. So this child copies, once it leads.
+    if (!replicas_.shards().Owns(ParentOf(replica->record()).value_or(child))) {
+      Rare<"host: a child and its parent were on different shards">();
+      if (replica->store().stored_version() > 0) co_return rpc::Done{};
+    }
     if (ParentAtHand(child) == nullptr) continue;
     const auto [entry, added] = preparations_.try_emplace(child);
     entry->second.until = runtime.Now() + kStayPrepared;
@@ -144,12 +151,18 @@ Task<Result<rpc::Done>> Splits::Prepare(DbId child) {
   co_return Fail(ErrorKind::kUnavailable, "{} does not have its parent's files yet", context_.self);
 }
 
-Replica* Splits::ParentAtHand(DbId child) const {
+const Replica* Splits::ChildAtHand(DbId child) const {
   const Replica* const replica = replicas_.Find(child);
   if (replica == nullptr || !replica->confirmed() || !replica->store().member() ||
       !IsSplittingOff(replica->record()) || replica->context().stalled()) {
     return nullptr;
   }
+  return replica;
+}
+
+Replica* Splits::ParentAtHand(DbId child) const {
+  const Replica* const replica = ChildAtHand(child);
+  if (replica == nullptr) return nullptr;
   Replica* const parent = replicas_.Find(ParentOf(replica->record()).value_or(child));
   const bool fit = parent != nullptr &&
                    (parent->primary() != nullptr || parent->following() != nullptr) &&

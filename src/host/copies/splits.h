@@ -65,6 +65,8 @@ class Splits {
 
   Task<Result<>> PrepareMembers(catalog::Database child);
   Task<Result<rpc::Done>> Prepare(DbId child);
+  // Null unless it is splitting off, and can take part.
+  [[nodiscard]] const replication::Replica* ChildAtHand(DbId child) const;
   // Null unless the child still needs it, and it is fit to take files from.
   [[nodiscard]] replication::Replica* ParentAtHand(DbId child) const;
   Task<> KeepPrepared(DbId child);

@@ -52,6 +52,7 @@ Task<> RollCall::Call(Promise<bool> opened) {
   }
   PassOnIds();
   context_.commons.roll_called = true;
+  replicas_.ShareFolders();
 }
 
 void RollCall::PassOnIds() {
@@ -95,14 +96,16 @@ Task<> RollCall::Keep() {
     const auto known = co_await catalog::ReadFolders(context_.catalog.consensus(), context_.self);
     if (known && co_await Note(*known, false)) listings = now;
     PassOnIds();
+    replicas_.ShareFolders();
   }
 }
 
 Task<Result<>> RollCall::Note(std::optional<Folders> known, bool starting) {
   Folders next = Wanted();
   Folders before = known.value_or(Folders{});
-  const auto has_record = [](const auto& entry) { return entry.second->record().version > 0; };
-  const bool empty = starting && std::ranges::none_of(replicas_.all(), has_record);
+  const auto has_record = [](const auto& entry) { return entry.second.has_record; };
+  bool empty = false;
+  if (starting) empty = std::ranges::none_of(co_await ListHeld(), has_record);
   next.came_empty = known ? known->came_empty : empty;
   if (!known && starting && directory_.Knows(context_.self)) {
     NEAP_CO_LET(const bool stale, co_await HasRunElsewhere(next.used));
@@ -134,6 +137,7 @@ Task<Result<bool>> RollCall::HasRunElsewhere(Ids used) {
 // Every record, since a host that was removed is a holder of none.
 Task<Result<>> RollCall::TellRecords(const Folders& known, const Ids& left) {
   NEAP_CO_LET(std::vector<Database> records, co_await context_.catalog.List());
+  const Holdings held = co_await ListHeld();
   Ids strangers = Without(Wanted().used, known.used);
   std::erase_if(strangers, [&](FolderId id) {
     return std::ranges::any_of(records, [&](const Database& record) {
@@ -142,14 +146,14 @@ Task<Result<>> RollCall::TellRecords(const Folders& known, const Ids& left) {
   });
   std::erase_if(records, [&](const Database& record) {
     Database amended = record;
-    Amend(amended, left, strangers);
+    Amend(amended, held, left, strangers);
     return amended == record;
   });
   NEAP_CO_TRY(
       co_await ForEach(records.size(), kUpdatesAtOnce, [&](std::size_t i) -> Task<Result<>> {
         NEAP_CO_TRY(
             co_await context_.catalog.Update(records[i].id, [&](Database& record) -> Result<> {
-              Amend(record, left, strangers);
+              Amend(record, held, left, strangers);
               return {};
             }));
         co_return {};
@@ -165,16 +169,31 @@ Task<Result<>> RollCall::TellRecords(const Folders& known, const Ids& left) {
   co_return {};
 }
 
+Task<RollCall::Holdings> RollCall::ListHeld() {
+  const auto list = [](replication::Replicas& shard) {
+    Holdings held;
+    for (const auto& [id, replica] : shard.all()) {
+      const Database& record = replica->record();
+      held[id] = {replica->context().folder, record.version > 0,
+                  purge::EntryOf(record, {shard.context().self, catalog::kUnnamedFolder}) != nullptr};
+    }
+    return held;
+  };
+  Holdings all;
+  for (Holdings& some : co_await replicas_.shards().AskAll(list)) all.merge(some);
+  co_return all;
+}
+
 // `strangers` are the folders here that the catalog has never heard of.
-void RollCall::Amend(Database& record, const Ids& left, const Ids& strangers) const {
+void RollCall::Amend(Database& record, const Holdings& held, const Ids& left, const Ids& strangers) const {
   const NodeName& self = context_.self;
   for (const FolderId id : volumes_.given_up()) purge::Unlist(record, {self, id});
-  const replication::Replica* const replica = replicas_.Find(record.id);
+  const auto replica = held.find(record.id);
   const std::optional<FolderId> home =
-      replica == nullptr ? std::nullopt : volumes_.of(replica->context()).folder.id();
+      replica == held.end() ? std::nullopt : volumes_.all()[replica->second.folder].folder.id();
   // One that has heard of the unnamed folder's leaving has only lost its own label.
-  if (home && std::ranges::count(strangers, *home) > 0 && replica->record().version > 0 &&
-      purge::EntryOf(replica->record(), {self, catalog::kUnnamedFolder}) == nullptr) {
+  if (home && std::ranges::count(strangers, *home) > 0 && replica->second.has_record &&
+      !replica->second.knows_unnamed_left) {
     purge::NoteIdentified(record, {self, *home});
   }
   purge::NoteLeft(record, self, left, context_.runtime.WallTime());

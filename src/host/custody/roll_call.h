@@ -7,6 +7,7 @@
 // is each replica's business (replication/bookkeeping.cc).
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -31,6 +32,13 @@ class RollCall {
 
  private:
   using Ids = std::vector<FolderId>;
+  // What matters here of a replica.
+  struct Held {
+    std::uint32_t folder = 0;
+    bool has_record = false;
+    bool knows_unnamed_left = false;
+  };
+  using Holdings = std::map<DbId, Held>;
 
   [[nodiscard]] catalog::Folders Wanted() const;
   Task<Result<>> TryToCall(Promise<bool> opened);
@@ -41,7 +49,9 @@ class RollCall {
   // Whether a record shows that it has taken part from another folder since it was on these.
   Task<Result<bool>> HasRunElsewhere(Ids used);
   Task<Result<>> TellRecords(const catalog::Folders& known, const Ids& left);
-  void Amend(catalog::Database& record, const Ids& left, const Ids& strangers) const;
+  Task<Holdings> ListHeld();
+  void Amend(catalog::Database& record, const Holdings& held, const Ids& left,
+             const Ids& strangers) const;
 
   Volumes& volumes_;
   replication::Replicas& replicas_;

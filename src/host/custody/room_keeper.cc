@@ -14,12 +14,38 @@ namespace {
 
 constexpr Duration kFlushEvery = 1s;
 
+RoomKeeper::Use UseOf(const replication::Replicas& shard, const replication::Context& context) {
+  RoomKeeper::Use use{.bytes = context.load.bytes};
+  for (const auto& [id, replica] : shard.In(context)) {
+    const replication::Store& store = replica->store();
+    const bool current = store.standing() == replication::Standing::kCurrent;
+    const bool in_sync = std::ranges::count(store.record().config.in_sync, context.self) > 0;
+    // The controller still hears this host, so it would wait for ever.
+    const bool shunned = replica->shunned_for() > context.directory.settings().replace_after;
+    const std::optional<Instant> purged = store.PurgedThrough();
+    use.replicas.push_back(
+        {.id = id,
+         .bytes = FileBytes(*replica),
+         .stayed_up = current && !context.failure && !replica->Obstacle().empty(),
+         .purged_through = purged ? store.setback().Discount(*purged)
+                                  : store.setback().DiscountNoted(context.runtime.WallTime()),
+         .lacks_room = !store.holdings().lack_of_room().empty() ||
+                       ((context.condition.disk_low || shunned) && !in_sync),
+         .unsound = store.standing() == replication::Standing::kUnsound,
+         .foreign_bytes = ForeignBytes(store.history().manifest())});
+    use.absent_bytes += store.holdings().absent_bytes();
+    if (!store.member()) use.leaving.insert(id);
+  }
+  return use;
+}
+
 }  // namespace
 
 void RoomKeeper::Start() {
+  load_.Start();
   context_.files.errands().space().Watch(
-      {[this] { return context_.memory_bytes; }, [this] { return FindLargest().slice_bytes; },
-       [this] { return FindLargest().database_bytes; }, [this] { return context_.load.replicas; }},
+      {[this] { return context_.memory_bytes; }, [this] { return load_.FindLargest().slice_bytes; },
+       [this] { return load_.FindLargest().database_bytes; }, [this] { return context_.load.replicas; }},
       [this] { OnChanged(); });
   // Opening the log may have found that out, with nobody to tell.
   if (context_.files.errands().space().low()) OnChanged();
@@ -35,54 +61,24 @@ Duration RoomKeeper::LowFor() const {
   return context_.condition.disk_low ? context_.runtime.Now() - low_since_ : 0us;
 }
 
-control::Usage RoomKeeper::Usage() const {
-  control::Usage usage{.nearly_full = NearlyFull()};
-  std::uint64_t held_bytes = context_.load.bytes;
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    const replication::Store& store = replica->store();
-    const bool current = store.standing() == replication::Standing::kCurrent;
-    const bool in_sync = std::ranges::count(store.record().config.in_sync, context_.self) > 0;
-    // The controller still hears this host, so it would wait for ever.
-    const bool shunned = replica->shunned_for() > context_.directory.settings().replace_after;
-    const std::optional<Instant> purged = store.PurgedThrough();
-    usage.replicas.push_back(
-        {.id = id,
-         .bytes = FileBytes(*replica),
-         .stayed_up = current && !context_.failure && !replica->Obstacle().empty(),
-         .purged_through = purged ? store.setback().Discount(*purged)
-                                  : store.setback().DiscountNoted(context_.runtime.WallTime()),
-         .lacks_room = !store.holdings().lack_of_room().empty() ||
-                       ((context_.condition.disk_low || shunned) && !in_sync),
-         .unsound = store.standing() == replication::Standing::kUnsound,
-         .foreign_bytes = ForeignBytes(store.history().manifest())});
-    held_bytes -= store.holdings().absent_bytes();
+Task<RoomKeeper::Use> RoomKeeper::Survey() const {
+  const auto survey = [folder = context_.folder](replication::Replicas& shard) {
+    return UseOf(shard, shard.contexts()[folder]);
+  };
+  Use all;
+  for (Use& some : co_await replicas_.shards().AskAll(survey)) {
+    std::ranges::move(some.replicas, std::back_inserter(all.replicas));
+    all.leaving.merge(some.leaving);
+    all.bytes += some.bytes;
+    all.absent_bytes += some.absent_bytes;
   }
-  const files::Space& space = context_.files.errands().space();
-  if (space.measured().total_bytes > 0) usage.capacity_bytes = held_bytes + space.spare_bytes();
-  return usage;
-}
-
-RoomKeeper::Largest RoomKeeper::FindLargest() {
-  if (surveyed_bytes_ == context_.load.bytes) return largest_;
-  surveyed_bytes_ = context_.load.bytes;
-  largest_ = {};
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    // One that has yet to arrive may never fit, and must not stop the others' writes.
-    if (replica->store().standing() == replication::Standing::kUnsound) {
-      surveyed_bytes_.reset();
-      continue;
-    }
-    largest_.database_bytes = std::max(largest_.database_bytes, FileBytes(*replica));
-    largest_.slice_bytes =
-        std::max(largest_.slice_bytes,
-                 replication::LargestSliceBytes(replica->store().history().manifest()));
-  }
-  return largest_;
+  co_return all;
 }
 
 void RoomKeeper::OnChanged() {
   const files::Space& space = context_.files.errands().space();
   context_.condition.ceiling_bytes = space.ceiling_bytes();
+  replicas_.ShareFolders();
   replicas_.SetCondition(&replication::Condition::disk_spent, space.spent(), &context_);
   if (space.low() == context_.condition.disk_low) return;
   low_since_ = context_.runtime.Now();
@@ -101,9 +97,11 @@ void RoomKeeper::OnChanged() {
 Task<> RoomKeeper::FlushWhileLow() {
   while (context_.condition.disk_low && !context_.failure) {
     Rare<"host: flushed to make room">();
-    for (const auto& [id, replica] : replicas_.In(context_)) {
-      if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
-    }
+    replicas_.shards().TellAll([folder = context_.folder](replication::Replicas& shard) {
+      for (const auto& [id, replica] : shard.In(shard.contexts()[folder])) {
+        if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
+      }
+    });
     context_.log.MakeRoom();
     co_await io::Sleep(context_.runtime, kFlushEvery);
   }

@@ -3,15 +3,25 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <vector>
 
 #include "control/messages.h"
 #include "host/custody/ballast.h"
+#include "host/custody/folder_load.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
 
 class RoomKeeper {
  public:
+  struct Use {
+    std::vector<control::ReplicaUsage> replicas;
+    std::set<DbId> leaving;
+    std::uint64_t bytes = 0;
+    std::uint64_t absent_bytes = 0;  // Of those.
+  };
+
   RoomKeeper(replication::Replicas& replicas, replication::Context& context)
       : replicas_(replicas), context_(context) {}
 
@@ -24,22 +34,15 @@ class RoomKeeper {
   [[nodiscard]] bool NearlyFull() const;
   // How long it has been refusing writes that grow.
   [[nodiscard]] Duration LowFor() const;
-  [[nodiscard]] control::Usage Usage() const;
+  Task<Use> Survey() const;
 
  private:
-  struct Largest {
-    std::uint64_t slice_bytes = 0;
-    std::uint64_t database_bytes = 0;
-  };
-
-  [[nodiscard]] Largest FindLargest();
   void OnChanged();
   Task<> FlushWhileLow();
 
   replication::Replicas& replicas_;
   replication::Context& context_;
-  Largest largest_;
-  std::optional<std::uint64_t> surveyed_bytes_;  // Of all files, when that was found.
+  FolderLoad load_{replicas_, context_};
   Uptime low_since_{};
   Ballast ballast_{context_.runtime, context_.files.errands()};
   Scope flushing_;

@@ -30,29 +30,45 @@ bool Enrolled(const std::deque<Volume>& volumes, const Volume& volume) {
   });
 }
 
+struct Double {
+  DbId id{};
+  std::uint32_t spare_folder = 0;
+  std::uint32_t chosen_folder = 0;
+};
+
+std::vector<Double> ListDoubles(Replicas& shard) {
+  std::vector<Double> doubles;
+  for (const auto& [key, replica] : shard.doubles())
+    doubles.push_back({key.first, key.second, shard.Find(key.first)->context().folder});
+  return doubles;
+}
+
+Task<std::vector<catalog::Database>> StoredRecords(Replicas& replicas, std::uint32_t folder) {
+  const auto list = [folder](Replicas& shard) {
+    std::vector<catalog::Database> records;
+    for (const auto& [id, replica] : shard.In(shard.contexts()[folder])) {
+      if (replica->record().version > 0) records.push_back(replica->record());
+    }
+    return records;
+  };
+  std::vector<catalog::Database> all;
+  for (std::vector<catalog::Database>& some : co_await replicas.shards().AskAll(list))
+    std::ranges::move(some, std::back_inserter(all));
+  co_return all;
+}
+
 }  // namespace
 
 Volume::Volume(const DataFolder& given, const Parts& parts, Promise<bool> held_up)
     : disk(given.disk),
       path(given.path),
       place(given.place),
-      folder(parts.runtime, disk, parts.catalog, parts.host, parts.cluster, std::move(held_up)),
-      files(parts.runtime, disk, parts.network, parts.files),
-      pool(parts.runtime, parts.network, files, parts.workers),
-      engines{parts.runtime, files, parts.cache, pool, engine::MemoryBudget(parts.memory)} {}
+      folder(parts.runtime, disk, parts.catalog, parts.host, parts.cluster, std::move(held_up)) {}
 
 Volumes::Volumes(const std::vector<DataFolder>& folders, const Volume::Parts& parts,
                  std::vector<FolderId> given_up)
     : runtime_(parts.runtime), given_up_(std::move(given_up)) {
   for (const DataFolder& folder : folders) volumes_.emplace_back(folder, parts, held_up_);
-  for (Volume& volume : volumes_) volume.engines.heavy_jobs = volumes_.front().engines.heavy_jobs;
-}
-
-std::vector<replication::Storage> Volumes::storages() {
-  std::vector<replication::Storage> storages;
-  storages.reserve(volumes_.size());
-  for (Volume& volume : volumes_) storages.push_back({volume.path, volume.files, volume.engines});
-  return storages;
 }
 
 std::vector<catalog::Seat> Volumes::labelled_seats() const {
@@ -146,34 +162,33 @@ Result<> Volumes::CallRoll() {
 
 // A folder that has gone back in time lists some of what the others do. If each lists one that the
 // other does not, one of them was given up, and its disk may be about to be wiped.
-Result<> Volumes::CheckDoubles(Replicas& replicas) {
+Task<Result<>> Volumes::CheckDoubles(Replicas& replicas) {
   const auto lists_more = [](const Volume& one, const Volume& other) {
     const std::optional<Label>& its = one.folder.stored();
     const std::optional<Label>& theirs = other.folder.stored();
     return its && theirs && its->folders.size() > 1 &&
            std::ranges::any_of(its->folders, [&](FolderId id) { return !Lists(*theirs, id); });
   };
-  for (const auto& [key, replica] : replicas.doubles()) {
-    const Volume& one = of(replica->context());
-    const Volume& other = of(replicas.Find(key.first)->context());
-    if (!lists_more(one, other) || !lists_more(other, one)) continue;
-    return Fail(
-        ErrorKind::kInvalid,
-        "{} and {} both have database {:016x}, and one of them was given up, so it is an old "
-        "copy. Start this host without it",
-        one.path, other.path, static_cast<std::uint64_t>(key.first));
+  for (const std::vector<Double>& doubles : co_await replicas.shards().AskAll(ListDoubles)) {
+    for (const auto& [id, spare, chosen] : doubles) {
+      const Volume& one = volumes_[spare];
+      const Volume& other = volumes_[chosen];
+      if (!lists_more(one, other) || !lists_more(other, one)) continue;
+      co_return Fail(
+          ErrorKind::kInvalid,
+          "{} and {} both have database {:016x}, and one of them was given up, so it is an old "
+          "copy. Start this host without it",
+          one.path, other.path, static_cast<std::uint64_t>(id));
+    }
   }
-  return {};
+  co_return {};
 }
 
 Task<Result<>> Volumes::Adopt(Replicas& replicas) {
-  NEAP_CO_TRY(CheckDoubles(replicas));
+  NEAP_CO_TRY(co_await CheckDoubles(replicas));
   bool any_takes = false;
   for (Context& context : replicas.contexts()) {
-    std::vector<catalog::Database> records;
-    for (const auto& [id, replica] : replicas.In(context)) {
-      if (replica->record().version > 0) records.push_back(replica->record());
-    }
+    std::vector<catalog::Database> records = co_await StoredRecords(replicas, context.folder);
     const Folder& folder = of(context).folder;
     const auto knows_it = [&](const Volume& other) {
       return !other.folder.id() || Lists(*other.folder.stored(), folder.id());
@@ -237,6 +252,7 @@ Task<> Volumes::Enrol(Replicas& replicas) {
   for (Context& context : replicas.contexts()) {
     while (!context.id) co_await io::Sleep(runtime_, kEnrolPause);
     context.takes_replicas = true;
+    replicas.ShareFolders();
   }
 }
 

@@ -1,5 +1,4 @@
-// host/custody/volumes.h: a host's data folders, and what it keeps for each: a label, files and
-// engines.
+// host/custody/volumes.h: a host's data folders, and their labels.
 //
 // A mount point whose disk is missing looks like an empty folder. If it were taken for one, the
 // host would say that it had purged what still lies on that disk. So when there are several, each
@@ -11,7 +10,6 @@
 #include <vector>
 
 #include "catalog/folder_history.h"
-#include "engine/shared.h"
 #include "host/custody/folder.h"
 #include "replication/replicas.h"
 
@@ -24,17 +22,12 @@ struct DataFolder {
 };
 
 struct Volume {
-  // What each is made from. The sizes are its own share of the host's.
+  // What each is made from.
   struct Parts {
     io::Runtime& runtime;
-    io::Network& network;
     catalog::Catalog& catalog;
-    table::Cache& cache;
-    pool::Workers workers;
     NodeName host;
     catalog::ClusterId cluster{};
-    files::FileStore::Options files;
-    engine::MemoryBudget::Limits memory;
   };
 
   Volume(const DataFolder& given, const Parts& parts, Promise<bool> held_up);
@@ -43,9 +36,6 @@ struct Volume {
   const std::string path;
   const std::uint64_t place;
   Folder folder;
-  files::FileStore files;
-  pool::Client pool;
-  engine::Shared engines;
   bool stranger = false;  // It stands where one of the host's folders is missing.
 };
 
@@ -57,8 +47,6 @@ class Volumes {
   [[nodiscard]] std::deque<Volume>& all() { return volumes_; }
   [[nodiscard]] const std::deque<Volume>& all() const { return volumes_; }
   [[nodiscard]] Volume& of(const replication::Context& context) { return volumes_[context.folder]; }
-  // For Replicas, whose contexts are then in the same order.
-  [[nodiscard]] std::vector<replication::Storage> storages();
 
   // These do for all what Folder's do for one. `replicas` is told of each that is away.
   Task<Result<>> Open(replication::Replicas& replicas);
@@ -79,7 +67,7 @@ class Volumes {
   [[nodiscard]] bool several() const { return volumes_.size() > 1; }
   [[nodiscard]] Result<> CallRoll();
   Task<bool> MayBeUnlisted(replication::Replicas& replicas);
-  [[nodiscard]] Result<> CheckDoubles(replication::Replicas& replicas);
+  Task<Result<>> CheckDoubles(replication::Replicas& replicas);
   Task<> KeepOne(replication::Replicas& replicas, replication::Context& context);
   Task<> Enrol(replication::Replicas& replicas);
   Task<> AwaitLabels();

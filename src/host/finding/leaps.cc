@@ -34,12 +34,16 @@ Task<Result<>> Write(const replication::Context& context, io::Disk& disk) {
 
 // A host that stored no step saw none for as long as it logged anything. So one that it finds as it
 // starts came after that, and takes back no figure of a rewrite.
-void SkipToLastEntry(clock::Leaps& leaps, replication::Replicas& replicas) {
-  Duration watched{};
-  for (const auto& [id, replica] : replicas.all()) {
-    const replication::Store& store = replica->store();
-    watched = std::max(watched, store.history().time() - store.setback().offset - leaps.read);
-  }
+Task<> SkipToLastEntry(clock::Leaps& leaps, replication::Replicas& replicas) {
+  const auto find = [read = leaps.read](replication::Replicas& shard) {
+    Duration longest{};
+    for (const auto& [id, replica] : shard.all()) {
+      const replication::Store& store = replica->store();
+      longest = std::max(longest, store.history().time() - store.setback().offset - read);
+    }
+    return longest;
+  };
+  Duration watched = std::ranges::max(co_await replicas.shards().AskAll(find));
   watched = std::min(watched, replicas.context().runtime.Now() - leaps.read_at);
   leaps.read += watched;
   leaps.read_at += watched;
@@ -65,7 +69,10 @@ Task<> RecallLeaps(replication::Replicas& replicas, io::Disk& disk) {
   const auto read = co_await disk.ReadFiles(std::move(paths));
   Result<Stored> stored = Parse(read.front());
   if (stored && stored->boot == replicas.context().boot) {
-    if (stored->leaps.steps.empty()) SkipToLastEntry(stored->leaps, replicas);
+    if (stored->leaps.steps.empty()) co_await SkipToLastEntry(stored->leaps, replicas);
+    replicas.shards().TellIfMain([leaps = stored->leaps](replication::Replicas& shard) {
+      shard.context().links.ResumeLeaps(leaps);
+    });
     replicas.context().links.ResumeLeaps(std::move(stored->leaps));
   } else if (!stored && stored.error().kind != ErrorKind::kNotFound) {
     spdlog::warn("earlier steps of the clock are forgotten: {}", stored.error().message);

@@ -108,7 +108,7 @@ Task<bool> Logins::Update(std::shared_ptr<Route> route) {
   if (member) route->Learn(own->record());
   // The route may still name this host, after its replica has gone.
   const NodeName primary = route->record.config.primary;
-  if (primary != context_.self && co_await Ask(primary, *route)) co_return true;
+  if (!replicas_.IsHere(primary, route->record.id) && co_await Ask(primary, *route)) co_return true;
   if (member) co_return primary == context_.self;
 
   for (const NodeName& host : catalog::Members(route->record)) {
@@ -119,7 +119,7 @@ Task<bool> Logins::Update(std::shared_ptr<Route> route) {
 }
 
 Task<bool> Logins::AskPrimary(Route& route) {
-  if (route.record.config.primary != context_.self) {
+  if (!replicas_.IsHere(route.record.config.primary, route.record.id)) {
     co_return co_await Ask(route.record.config.primary, route);
   }
   const replication::Primary* const own = replicas_.PrimaryOf(route.record.id);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/rare.h"
@@ -29,7 +30,44 @@ constexpr int kProbesToReturn = 5;
 // A whole page, which can then bypass the page cache, so that reading it back reaches the device.
 constexpr std::size_t kProbeBytes = 4 * kKiB;
 
+void NoteStripped(replication::Replicas& shard, replication::Context& folder) {
+  for (const auto& [id, replica] : shard.In(folder)) {
+    replica->store().holdings().DropSpares();
+    replica->store().SetStripped(true);
+  }
+  shard.Reconsider();
+}
+
+Task<Result<>> ReportVanishedFiles(replication::Replicas& shard, replication::Context& folder, io::Disk& disk) {
+  std::set<files::Numbers<2>> expected;
+  for (const auto& [id, replica] : shard.In(folder)) {
+    for (const FileInfo& file : replica->store().NeededFiles()) {
+      if (!folder.files.Find(id, file.id)) continue;
+      expected.insert({static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(file.id)});
+    }
+  }
+  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk.List(kFilesFolder));
+  for (const io::FolderEntry& entry : entries) {
+    if (const auto name = files::ParseName<2>(entry.name)) expected.erase(*name);
+  }
+  for (const auto& [db, file] : expected) folder.files.ReportDamage(DbId{db}, FileId{file});
+  co_return {};
+}
+
+void NoteRefurnished(replication::Replicas& shard, replication::Context& folder) {
+  for (const auto& [id, replica] : shard.In(folder)) {
+    if (replica->store().holdings().missing_files() == 0) replica->store().SetStripped(false);
+  }
+}
+
 }  // namespace
+
+template <class Work>
+auto Checkup::OnEachShard(Work work) const {
+  return replicas_.shards().AskAll([work, folder = context_.folder](replication::Replicas& shard) {
+    return work(shard, shard.contexts()[folder]);
+  });
+}
 
 Task<> Checkup::Run() {
   while (true) {
@@ -77,7 +115,8 @@ static Task<bool> AnyDatabaseWaits(replication::Replicas& replicas, replication:
 Task<> Checkup::AwaitMended(bool stranger) {
   for (int passed = 0; passed < kProbesToReturn;) {
     co_await io::Sleep(context_.runtime, kPause);
-    const bool works = co_await AnyDatabaseWaits(replicas_, context_) &&
+    const std::vector<bool> waits = co_await OnEachShard(AnyDatabaseWaits);
+    const bool works = std::ranges::count(waits, true) > 0 &&
                        co_await WouldOpen(stranger, passed + 1 == kProbesToReturn);
     passed = works ? passed + 1 : 0;
   }
@@ -111,12 +150,13 @@ Task<Result<>> Checkup::ReadAll(std::string folder) {
 Task<Result<>> Checkup::Examine() {
   NEAP_CO_LET(const bool intact, co_await context_.log.Intact());
   if (!intact || vanished_) NEAP_CO_TRY(co_await Refurnish());
-  NoteRefurnished();
+  co_await OnEachShard(NoteRefurnished);
   // A full disk refuses writes too, and has remedies of its own.
   if (context_.condition.disk_low) co_return {};
   NEAP_CO_TRY(context_.log.freeing());
   NEAP_CO_TRY(folder_.writing());
-  if (!Suspicious() && !failing_since_ && !probe_failed_) co_return {};
+  const bool suspicious = co_await Suspicious();
+  if (!suspicious && !failing_since_ && !probe_failed_) co_return {};
   Result<> probed;
   for (int i = 0; i < kProbesAtOnce && probed; ++i) probed = co_await Probe(kFilesFolder);
   probe_failed_ = !probed;
@@ -125,8 +165,11 @@ Task<Result<>> Checkup::Examine() {
 }
 
 // Whether something has gone wrong with a file since the last call. It may be no fault of the disk.
-bool Checkup::Suspicious() {
-  return std::exchange(mishaps_, context_.files.mishaps()) != context_.files.mishaps();
+Task<bool> Checkup::Suspicious() {
+  const std::vector<std::uint64_t> each = co_await OnEachShard(
+      [](replication::Replicas&, replication::Context& folder) { return folder.files.mishaps(); });
+  const std::uint64_t mishaps = std::reduce(each.begin(), each.end());
+  co_return std::exchange(mishaps_, mishaps) != mishaps;
 }
 
 // All that happens to a file in its life.
@@ -173,39 +216,16 @@ Task<Result<>> Checkup::Refurnish() {
   if (!std::exchange(vanished_, true)) {
     spdlog::error("files have vanished from this host's folder; putting them back");
   }
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    replica->store().holdings().DropSpares();
-    replica->store().SetStripped(true);
-  }
-  replicas_.Reconsider();
+  co_await OnEachShard(NoteStripped);
   NEAP_CO_TRY(co_await disk_.CreateFolder(kFilesFolder));
-  NEAP_CO_TRY(co_await ReportVanishedFiles());
+  const auto report = [&disk = disk_](replication::Replicas& shard, replication::Context& folder) {
+    return ReportVanishedFiles(shard, folder, disk);
+  };
+  for (const Result<>& reported : co_await OnEachShard(report)) NEAP_CO_TRY(reported);
   NEAP_CO_TRY(co_await context_.log.Mend());
   co_await rewrites_.Reopen();
   vanished_ = false;
   co_return {};
-}
-
-Task<Result<>> Checkup::ReportVanishedFiles() {
-  std::set<files::Numbers<2>> expected;
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    for (const FileInfo& file : replica->store().NeededFiles()) {
-      if (!context_.files.Find(id, file.id)) continue;
-      expected.insert({static_cast<std::uint64_t>(id), static_cast<std::uint64_t>(file.id)});
-    }
-  }
-  NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await disk_.List(kFilesFolder));
-  for (const io::FolderEntry& entry : entries) {
-    if (const auto name = files::ParseName<2>(entry.name)) expected.erase(*name);
-  }
-  for (const auto& [db, file] : expected) context_.files.ReportDamage(DbId{db}, FileId{file});
-  co_return {};
-}
-
-void Checkup::NoteRefurnished() {
-  for (const auto& [id, replica] : replicas_.In(context_)) {
-    if (replica->store().holdings().missing_files() == 0) replica->store().SetStripped(false);
-  }
 }
 
 }  // namespace neap::host

@@ -41,15 +41,16 @@ class Checkup {
 
  private:
   Task<Result<>> Examine();
-  [[nodiscard]] bool Suspicious();
+  Task<bool> Suspicious();
   Task<Result<>> Probe(std::string folder);
   Task<bool> WouldOpen(bool stranger, bool thorough);
   Task<Result<>> ReadAll(std::string folder);
   void Judge(const Result<>& examined);
 
   Task<Result<>> Refurnish();
-  Task<Result<>> ReportVanishedFiles();
-  void NoteRefurnished();
+  // `work` takes a shard, and its Context for this folder.
+  template <class Work>
+  auto OnEachShard(Work work) const;
 
   io::Disk& disk_;
   Folder& folder_;

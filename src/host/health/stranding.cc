@@ -205,7 +205,7 @@ Task<> WatchForDeafness(replication::Replicas& replicas) {
       if (!CouldBack(*replica)) continue;
       for (const NodeName& host : replica->record().config.in_sync) {
         if (host == context.self) continue;
-        if (rpc::Channel* const channel = context.links.To(host)->channel()) {
+        if (rpc::Channel* const channel = context.links.To(host, id)->channel()) {
           channel->Send(replication::TakeOver{id});
         }
       }

@@ -19,10 +19,10 @@ Task<Result<>> MakeRoom(RoomKeeper& room) {
 
 // One at a time, since each that leaves may make room enough. But the largest may fit nowhere else,
 // and one that has left may never be erased. So ever more go while the folder refuses writes.
-void ShedLargest(std::vector<control::ReplicaUsage>& replicas, const replication::Replicas& on_host,
-                 Duration low_for) {
+void ShedLargest(RoomKeeper::Use& use, Duration low_for) {
+  std::vector<control::ReplicaUsage>& replicas = use.replicas;
   const auto leaving = [&](const control::ReplicaUsage& replica) {
-    return !on_host.Find(replica.id)->store().member();
+    return use.leaving.contains(replica.id);
   };
   std::int64_t count =
       (low_for / kShedAnotherAfter) + (std::ranges::none_of(replicas, leaving) ? 1 : 0);
@@ -77,24 +77,34 @@ bool Wardens::NearlyFull() const {
   });
 }
 
-control::Usage Wardens::Usage() const {
-  if (wardens_.size() == 1) return wardens_.front().room.Usage();
+Task<control::Usage> Wardens::Usage() const {
+  if (wardens_.size() == 1) {
+    const Warden& only = wardens_.front();
+    RoomKeeper::Use use = co_await only.room.Survey();
+    control::Usage usage{only.room.NearlyFull(), std::move(use.replicas)};
+    const files::Space& space = only.context.files.errands().space();
+    if (space.measured().total_bytes > 0)
+      usage.capacity_bytes = use.bytes - use.absent_bytes + space.spare_bytes();
+    co_return usage;
+  }
   control::Usage usage{.nearly_full = replicas_.all_opened() && NearlyFull()};
+  std::uint64_t bytes = 0;
   std::uint64_t spare_bytes = 0;
   for (const Warden& warden : wardens_) {
-    std::vector<control::ReplicaUsage> replicas = warden.room.Usage().replicas;
+    RoomKeeper::Use use = co_await warden.room.Survey();
     if (!CheckWorthKeeping(warden)) {
-      for (control::ReplicaUsage& replica : replicas) replica.lacks_room = true;
+      for (control::ReplicaUsage& replica : use.replicas) replica.lacks_room = true;
     } else if (warden.room.NearlyFull()) {
-      if (!usage.nearly_full) ShedLargest(replicas, replicas_, warden.room.LowFor());
+      if (!usage.nearly_full) ShedLargest(use, warden.room.LowFor());
     } else if (warden.context.takes_replicas) {
       // A replica lies in one folder.
       spare_bytes = std::max(spare_bytes, warden.context.files.errands().space().spare_bytes());
     }
-    std::ranges::move(replicas, std::back_inserter(usage.replicas));
+    bytes += use.bytes;
+    std::ranges::move(use.replicas, std::back_inserter(usage.replicas));
   }
-  usage.capacity_bytes = replicas_.all_opened() ? replicas_.load().bytes + spare_bytes : 0;
-  return usage;
+  usage.capacity_bytes = replicas_.all_opened() ? bytes + spare_bytes : 0;
+  co_return usage;
 }
 
 Result<> Wardens::CheckWorthKeeping(const Warden& warden) const {
@@ -125,9 +135,6 @@ FolderReport Wardens::Describe(const Warden& warden) const {
                       .failure = context.failure ? context.failure->message : ""};
   if (const std::optional<FolderId> id = volumes_.of(context).folder.id())
     report.id = ToString(*id);
-  for (const auto& [id, replica] : replicas_.In(context)) {
-    if (replica->store().member()) ++report.replicas;
-  }
   return report;
 }
 

@@ -29,10 +29,11 @@ class Wardens {
 
   // Whether the host should be given no more replicas.
   [[nodiscard]] bool NearlyFull() const;
-  [[nodiscard]] control::Usage Usage() const;
+  Task<control::Usage> Usage() const;
   // Fails with kSystem if other hosts should take all of its copies.
   [[nodiscard]] Result<> CheckWorthKeeping() const;
-  // Fills in what concerns the disks. Where there is one figure, it is the worst folder's.
+  // Fills in what concerns the disks, but for their replicas. Where there is one figure, it is the
+  // worst folder's.
   void Describe(HostReport& report) const;
 
  private:

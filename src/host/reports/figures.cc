@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "host/office.h"
+#include "host/reports/sums.h"
 
 namespace neap::host {
 namespace {
@@ -60,11 +61,21 @@ Task<> VisitReplicas(replication::Replicas& replicas, std::function<void(const R
   }
 }
 
-Task<Census> TakeCensus(replication::Replicas& replicas) {
+static Task<Census> CountShard(replication::Replicas& replicas) {
   Census census;
   const Instant now = replicas.context().runtime.WallTime();
   co_await VisitReplicas(replicas, [&](const Replica& replica) { Count(census, replica, now); });
   co_return census;
+}
+
+Task<Census> TakeCensus(replication::Replicas& replicas) {
+  Census all;
+  for (const Census& some : co_await replicas.shards().AskAll(CountShard)) {
+    const double oldest = std::max(all.oldest_purge, some.oldest_purge);
+    AddTo(all, some);
+    all.oldest_purge = oldest;
+  }
+  co_return all;
 }
 
 Task<Result<Outlook>> LookAhead(replication::Replicas& replicas, Forecast request) {

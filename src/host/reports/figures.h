@@ -24,6 +24,7 @@ struct Census {
 Task<> VisitReplicas(replication::Replicas& replicas,
                      std::function<void(const replication::Replica&)> visit);
 
+// Of all shards. The next two are of one.
 Task<Census> TakeCensus(replication::Replicas& replicas);
 
 Task<Result<Outlook>> LookAhead(replication::Replicas& replicas, Forecast request);

@@ -17,7 +17,7 @@ bool Missed(const schedule::Rewrite& state) {
 
 }  // namespace
 
-Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
+Task<> RecordMissedDeadlines(replication::Replicas& replicas, std::function<void(RecordedRewrite)> record_row) {
   io::Runtime& runtime = replicas.context().runtime;
   CommonTime time(replicas.context());
   for (;;) {
@@ -41,7 +41,7 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
     if (worst && runtime.format() >= Format::kV4) {
       co_await time.Consult({});  // This host's clock may be the one that is wrong.
       worst->rewrite.finished = time.Now() - (runtime.Now() - looked);
-      if (Missed(worst->rewrite)) log.Add(*std::move(worst));
+      if (Missed(worst->rewrite)) record_row(*std::move(worst));
     }
     // A host that starts empty has yet to learn of any interval.
     co_await io::Sleep(runtime,

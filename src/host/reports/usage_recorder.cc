@@ -2,9 +2,6 @@
 
 #include "base/checksum.h"
 #include "base/rare.h"
-#include "host/office.h"
-#include "host/reports/figures.h"
-#include "host/reports/traffic.h"
 
 namespace neap::host {
 namespace {
@@ -17,8 +14,6 @@ constexpr std::size_t kBusiestTenants = 10;
 }  // namespace
 
 void UsageRecorder::Start(rpc::Handlers& handlers) {
-  handlers.On<WatchTraffic>(
-      [this](rpc::Channel&, WatchTraffic request) { return Watch(runtime_, shares_, request); });
   handlers.On<ListSheets>([this](rpc::Channel&, ListSheets request) { return Answer(request); });
   handlers.On<ReadSheet>(
       [this](rpc::Channel&, ReadSheet request) { return store_.Read(request.id); });
@@ -44,61 +39,27 @@ Task<> UsageRecorder::Finish() {
 
 // ---- Counting
 
-void UsageRecorder::NoteJob(DbId db, std::uint64_t input_bytes) {
-  if (const replication::Replica* const replica = replicas_.Find(db))
-    Add(replica->record(), {.pool_bytes = input_bytes});
-}
-
-void UsageRecorder::Add(const catalog::Database& record, const tenancy::BilledUsage& usage) {
-  Add(record.partition ? record.partition->first : record.id, TenantName(record.name), usage);
-}
-
-void UsageRecorder::Add(DbId id, std::string_view name, const tenancy::BilledUsage& usage) {
-  if (usage == tenancy::BilledUsage{}) return;
-  fresh_.try_emplace(id, id, std::string(name)).first->second.usage.Add(usage);
-}
-
-Task<> UsageRecorder::CountTraffic(Duration elapsed) {
+Task<std::map<DbId, UsageRow>> UsageRecorder::Count(Duration elapsed) {
+  std::map<DbId, UsageRow> all;
+  for (const std::map<DbId, UsageRow>& some : co_await count_(elapsed)) {
+    for (const auto& [id, row] : some) all.try_emplace(id, id, row.name).first->second.usage.Add(row.usage);
+  }
   std::vector<UsageRow> rows;
-  co_await VisitShares(runtime_, shares_, [&](const std::string& name, DbId id, auto& share) {
-    const tenancy::BilledUsage usage = share.TakeUsage();
-    Add(id, name, usage);
-    if (usage.requests > 0) rows.push_back({id, name, usage});
-  });
+  for (const auto& [id, row] : all) {
+    if (row.usage.requests > 0) rows.push_back(row);
+  }
   const auto end = rows.begin() + std::min<std::ptrdiff_t>(kBusiestTenants, std::ssize(rows));
   std::ranges::partial_sort(rows, end, std::greater(),
                             [](const UsageRow& row) { return row.usage.requests; });
   busiest_ = {elapsed, {rows.begin(), end}};
-}
-
-// It counts only a stretch at both of whose ends it served in one epoch. Nobody else led between.
-Task<> UsageRecorder::CountStorage(Duration elapsed) {
-  std::map<DbId, std::uint64_t> led;
-  co_await VisitReplicas(replicas_, [&](const replication::Replica& replica) {
-    replication::Primary* const primary = replica.primary();
-    if (primary == nullptr || !primary->serving()) return;
-    const DbId id = replica.record().id;
-    led.emplace(id, primary->epoch());
-    // After a long pause it may have yet to hear that it was replaced.
-    const auto before = led_.find(id);
-    if (before == led_.end() || before->second != primary->epoch() || elapsed > kPeriod + 2s)
-      return;
-    const std::uint64_t bytes = FileBytes(replica) -
-                                ForeignBytes(replica.store().history().manifest()) +
-                                primary->engine()->Report().unflushed_bytes;
-    Add(replica.record(),
-        {.stored_byte_hours = static_cast<double>(bytes) * ToSeconds(elapsed) / ToSeconds(1h)});
-  });
-  led_ = std::move(led);
+  co_return all;
 }
 
 Task<std::optional<Sheet>> UsageRecorder::Record() {
   const Semaphore::Permit alone = co_await recording_.Acquire();
   const Uptime now = runtime_.Now();
   const Duration elapsed = now - std::exchange(recorded_, now);
-  co_await CountTraffic(elapsed);
-  co_await CountStorage(elapsed);
-  const std::map<DbId, UsageRow> fresh = std::exchange(fresh_, {});
+  const std::map<DbId, UsageRow> fresh = co_await Count(elapsed);
   if (fresh.empty() || !stores()) co_return std::nullopt;
 
   if (const Day today = DayOf(runtime_.WallTime()); !sheet_ || sheet_->day != today) {

@@ -3,8 +3,7 @@
 #pragma once
 
 #include "host/reports/sheet_store.h"
-#include "replication/replicas.h"
-#include "tenancy/shares.h"
+#include "replication/context.h"
 
 namespace neap::host {
 
@@ -19,11 +18,13 @@ class UsageRecorder {
     std::vector<UsageRow> rows;
   };
 
-  UsageRecorder(replication::Replicas& replicas, tenancy::Shares& shares, io::Disk& disk)
-      : replicas_(replicas), shares_(shares), store_(runtime_, disk) {}
+  // Gives UsageCounter::Take of each shard.
+  using Counting = std::function<Task<std::vector<std::map<DbId, UsageRow>>>(Duration elapsed)>;
+
+  UsageRecorder(replication::Context& context, Counting count, io::Disk& disk)
+      : context_(context), count_(std::move(count)), store_(runtime_, disk) {}
 
   void Start(rpc::Handlers& handlers);
-  void NoteJob(DbId db, std::uint64_t input_bytes);
   // For a host that is about to stop. It waits only a moment for the disk and for others.
   Task<> Finish();
 
@@ -44,10 +45,7 @@ class UsageRecorder {
   Task<> RecordForEver();
   // Returns the sheet's new version, if it has one, once the store has it.
   Task<std::optional<Sheet>> Record();
-  Task<> CountTraffic(Duration elapsed);
-  Task<> CountStorage(Duration elapsed);
-  void Add(DbId id, std::string_view name, const tenancy::BilledUsage& usage);
-  void Add(const catalog::Database& record, const tenancy::BilledUsage& usage);
+  Task<std::map<DbId, UsageRow>> Count(Duration elapsed);
   Task<> RecordAndSend(Duration limit);
   Task<Result<>> Send(NodeName keeper, Sheet sheet, Duration limit);
   Task<Result<std::vector<SheetId>>> Answer(ListSheets request);
@@ -56,10 +54,9 @@ class UsageRecorder {
   Task<Result<>> Repair(const Ring& ring);
   Task<Result<>> SendMissing(NodeName keeper, std::vector<SheetId> ids);
 
-  replication::Replicas& replicas_;
-  replication::Context& context_ = replicas_.context();
+  replication::Context& context_;
   io::Runtime& runtime_ = context_.runtime;
-  tenancy::Shares& shares_;
+  Counting count_;
   SheetStore store_;
   rpc::Dialer dialer_{runtime_, context_.network};
 
@@ -67,8 +64,6 @@ class UsageRecorder {
   Uptime recorded_ = runtime_.Now();
   std::optional<SheetId> sheet_;
   std::map<DbId, UsageRow> rows_;      // Of that sheet.
-  std::map<DbId, UsageRow> fresh_;     // What it has yet to be given.
-  std::map<DbId, std::uint64_t> led_;  // The epoch in which each was led, when last recorded.
   Busiest busiest_;
   Uptime next_repair_{};
   Scope scope_;

@@ -9,9 +9,8 @@ constexpr std::size_t kHostsAtOnce = 32;
 constexpr Duration kAskLimit = 1s;
 
 // A host that does not answer may have connections. Even a refusal may be a firewall's.
-Task<Result<>> AddClientsOf(replication::Context& context, const NodeName& host,
-                            ListClients request, std::string& lines, bool& incomplete) {
-  const Result<std::string> more = co_await context.Call(host, request, kAskLimit);
+Task<Result<>> AddClients(Task<Result<std::string>> call, std::string& lines, bool& incomplete) {
+  const Result<std::string> more = co_await call;
   if (!more) {
     incomplete = true;
     co_return {};
@@ -26,7 +25,7 @@ Task<Result<>> AddClientsOf(replication::Context& context, const NodeName& host,
 
 }  // namespace
 
-Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, ListClients request) {
+Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Switchboard& switchboard, ListClients request) {
   // Hosts of version 0.3 can't be asked.
   if (context.runtime.format() < Format::kV4 || !context.directory.ready())
     co_return std::string(redis::kIncompleteListLine);
@@ -36,8 +35,10 @@ Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Li
   for (const auto& [name, node] : context.directory.nodes()) {
     if (node.role == catalog::Role::kHost && name != context.self) hosts.push_back(name);
   }
+  for (Task<Result<std::string>>& call : switchboard.AskOthers(request, kAskLimit))
+    NEAP_CO_TRY(co_await AddClients(std::move(call), lines, incomplete));
   NEAP_CO_TRY(co_await ForEach(hosts.size(), kHostsAtOnce, [&](std::size_t i) {
-    return AddClientsOf(context, hosts[i], request, lines, incomplete);
+    return AddClients(context.Call(hosts[i], request, kAskLimit), lines, incomplete);
   }));
   if (incomplete) lines += redis::kIncompleteListLine;
   co_return lines;

@@ -1,11 +1,12 @@
-// host/routing/client_lists.h: gathers a tenant's connections from the other hosts, and may close
-// them.
+// host/routing/client_lists.h: gathers a tenant's connections from the other hosts and shards, and
+// may close them.
 //
 // A tenant may connect to any host, and nothing central knows where it has. So all are asked.
 #pragma once
 
 #include <string>
 
+#include "host/shards/switchboard.h"
 #include "redis/client_list.h"
 #include "replication/context.h"
 
@@ -21,6 +22,6 @@ struct ListClients {
 };
 
 // The lines end with redis::kIncompleteListLine unless each of them answers.
-Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, ListClients request);
+Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Switchboard& switchboard, ListClients request);
 
 }  // namespace neap::host

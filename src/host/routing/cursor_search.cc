@@ -20,8 +20,10 @@ void ServeCursors(rpc::Handlers& handlers, redis::Cursors& cursors) {
       [&cursors](rpc::Channel&, FindCursor request) { return Answer(cursors, request); });
 }
 
-Task<> FetchCursor(replication::Context& context, redis::Cursors& cursors, FindCursor request) {
+Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors, FindCursor request) {
   std::vector<Task<Result<redis::Bookmark>>> calls;
+  if (redis::Cursors::MayHaveDrawn(context.self, request.cursor))
+    calls = switchboard.AskOthers(request, kAskLimit);
   for (const auto& [name, node] : context.directory.nodes()) {
     if (node.role == catalog::Role::kHost && name != context.self &&
         redis::Cursors::MayHaveDrawn(name, request.cursor)) {

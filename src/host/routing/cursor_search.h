@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "host/shards/switchboard.h"
 #include "redis/cursors.h"
 #include "replication/context.h"
 
@@ -21,6 +22,6 @@ struct FindCursor {
 
 void ServeCursors(rpc::Handlers& handlers, redis::Cursors& cursors);
 // Saves it in `cursors`, if it is found.
-Task<> FetchCursor(replication::Context& context, redis::Cursors& cursors, FindCursor request);
+Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors, FindCursor request);
 
 }  // namespace neap::host

@@ -108,7 +108,7 @@ Task<Outcome> OutcomeFinder::Ask(NodeName host, DbId db, WriteTag tag) {
   for (io::Patience patience(context.runtime, 10ms, replication::kTick);;
        co_await patience.Pause()) {
     const Result<Outcome> outcome =
-        co_await (host == context.self
+        co_await (replicas_.IsHere(host, db)
                       ? FindHere(db, tag)
                       : context.links.Call(host, FindOutcome{db, tag}, replication::kRequestLimit));
     if (outcome) co_return *outcome;

@@ -59,9 +59,7 @@ Task<Result<std::shared_ptr<Route>>> PartitionRoutes::Find(redis::PartitionIndex
 }
 
 bool PartitionRoutes::LeadsHere(redis::PartitionIndex partition) const {
-  const replication::Replica* const own =
-      replicas_.Find(catalog::PartitionId(first_->record.id, partition));
-  return own != nullptr && own->record().config.primary == context_.self;
+  return replicas_.HostLeads(catalog::PartitionId(first_->record.id, partition));
 }
 
 Task<Result<redis::Leader>> PartitionRoutes::FindLeader(redis::PartitionIndex partition) {

@@ -425,7 +425,7 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
 
     const std::uint64_t epoch = route->record.config.epoch;
     const NodeName host = WhomToTry(route->record, replica, misses);
-    Attempt attempt = co_await (host == context_.self
+    Attempt attempt = co_await (replicas_.IsHere(host, id)
                                     ? RunHere(way, batch, out, started, caller)
                                     : RunAt(host, way, batch, out, !redirected, started, caller));
     // One try may take all of the time, as at a primary whose followers have erased the database.
@@ -622,7 +622,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
     NEAP_CO_TRY(co_await TakePlace(context_.runtime, *way.share, bytes, host, place));
   }
   // Over a link, so that a frozen primary is given up as soon as its followers give it up.
-  const std::shared_ptr<replication::Link> link = context_.links.To(host);
+  const std::shared_ptr<replication::Link> link = context_.links.To(host, way.route->record.id);
   const auto unreachable = [&] {
     redirect = Redirect{fmt::format("{} cannot be reached", host)};
     return Result<>();

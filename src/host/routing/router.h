@@ -28,13 +28,13 @@ namespace neap::host {
 
 class Router final : public redis::Backend {
  public:
-  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs)
+  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs, Switchboard& switchboard)
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
         passwords_(context_.runtime),
         shares_(shares),
-        call_backs_(call_backs) {}
+        call_backs_(call_backs), switchboard_(switchboard) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);
@@ -46,11 +46,11 @@ class Router final : public redis::Backend {
                                                      std::string password) override;
   Task<Result<redis::Whereabouts>> Locate(std::string database, DbId id) override;
   Task<Result<std::string>> ListClientsElsewhere(DbId id, redis::ClientQuery query) override {
-    return host::ListClientsElsewhere(context_, {id, query});
+    return host::ListClientsElsewhere(context_, switchboard_, {id, query});
   }
   [[nodiscard]] redis::Cursors& cursors() override { return cursors_; }
   Task<> FetchCursor(DbId id, FamilyIndex family, std::uint64_t cursor) override {
-    return host::FetchCursor(context_, cursors_, {id, family, cursor});
+    return host::FetchCursor(context_, switchboard_, cursors_, {id, family, cursor});
   }
   [[nodiscard]] std::optional<redis::Glanced> Glance(DbId db, const redis::Batch& batch,
                                                      engine::GlanceDepth depth,
@@ -126,6 +126,7 @@ class Router final : public redis::Backend {
   catalog::PasswordChecker passwords_;
   tenancy::Shares& shares_;
   CallBacks& call_backs_;
+  Switchboard& switchboard_;
   WriteOrder write_order_{context_.runtime};
   OutcomeFinder outcomes_{replicas_, call_backs_};
   tenancy::Rations rations_;
