@@ -1,37 +1,24 @@
 // host/host.h: one host, put together from its parts.
+//
+// This is the main loop's half, which keeps the disks, the catalog and the reports. The databases
+// are its shards': see host/shards/shard.h.
 #pragma once
 
-#include <cstddef>
-
-#include "archive/vault.h"
 #include "catalog/directory.h"
 #include "control/controller.h"
 #include "host/api.h"
-#include "host/copies/splits.h"
 #include "host/custody/roll_call.h"
 #include "host/custody/volumes.h"
 #include "host/enlistment.h"
-#include "host/finding/common_time.h"
 #include "host/finding/directory_copy.h"
 #include "host/health/gait.h"
 #include "host/health/probation.h"
 #include "host/health/wardens.h"
-#include "host/office.h"
+#include "host/options.h"
 #include "host/reports/rewrite_log.h"
 #include "host/reports/usage_recorder.h"
-#include "host/routing/router.h"
+#include "host/shards/shard_set.h"
 #include "io/consensus.h"
-#include "redis/server.h"
-#include "replication/replicas.h"
-#include "rpc/server.h"
-
-namespace neap::archive {
-class Archivist;
-}
-
-namespace neap::feed {
-class Importers;
-}
 
 namespace neap::host {
 
@@ -42,7 +29,7 @@ class Host {
        Options options)
       : Host(runtime, {{disk, "its data folder"}}, network, consensus, std::move(options)) {}
   // The first folder also has the files that belong to no database.
-  Host(io::Runtime& runtime, const std::vector<DataFolder>& folders, io::Network& network,
+  Host(io::Runtime& runtime, std::vector<DataFolder> folders, io::Network& network,
        io::Consensus& consensus, Options options);
   ~Host();
 
@@ -58,55 +45,45 @@ class Host {
   // So that its next start does not count this as a death. HandOver does it too.
   Task<> NoteOrderlyStop();
 
-  [[nodiscard]] HostReport Report();
-  [[nodiscard]] redis::DeskCounters desk_counters() const { return tenants_.desk_counters(); }
+  Task<HostReport> Report();
+  // See Replicas::Accounted.
+  [[nodiscard]] bool Accounted() { return shards_.Accounted(); }
+  [[nodiscard]] redis::DeskCounters desk_counters() { return shards_.main().tenants().desk_counters(); }
   [[nodiscard]] const UsageRecorder::Busiest& busiest() const { return usage_.busiest(); }
+  // The main loop's, of which there are none if it has several shards.
   [[nodiscard]] replication::Replicas& replicas() { return replicas_; }
+  [[nodiscard]] ShardSet& shards() { return shards_; }
 
  private:
-  Task<Result<replication::Seed>> CopySource(catalog::Database record);
-  void ServePeers();
-  [[nodiscard]] LoadReport ReportLoad();
-  [[nodiscard]] ClusterReport RecallCluster() const;
-  [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<Result<>> Serve();
   Task<Result<>> Enlist();
-  Task<> FollowDirectory();
+  void ServePeers();
   Task<Error> StopForMendedFolder();
-  Task<> Scrub();
   Task<> TellPaceOfRewrites();
-  [[nodiscard]] std::size_t CountDuties() const;
+  [[nodiscard]] ClusterReport RecallCluster() const;
+  // Changes to the files that belong to no database go through this.
+  [[nodiscard]] io::Disk& first_disk() { return replicas_.context().files.errands().disk(); }
 
   io::Runtime& runtime_;
   io::Network& network_;
-  Options options_;
+  const Options options_;
+  const std::vector<DataFolder> folders_;
 
   catalog::Catalog catalog_;
-  table::Cache cache_;
   DirectoryCopy directory_copy_;
   catalog::Directory directory_;
   Enlistment enlistment_;
   Volumes volumes_;
-  RewriteLog rewrites_;
-  rpc::Handlers handlers_;
-  // Forwarded batches hold on to these two, and their channels last as long as `replicas_`.
-  tenancy::Shares shares_;
-  CallBacks call_backs_{runtime_};
-  replication::Replicas replicas_;
+  ShardSet shards_;
+  replication::Replicas& replicas_ = shards_.main().replicas();
+  rpc::Handlers& handlers_ = shards_.main().handlers();
+  RewriteLog rewrites_{runtime_, first_disk(), {}};
   RollCall roll_call_{volumes_, replicas_, directory_};
   Probation probation_{replicas_};
   Gait gait_{replicas_};
   Wardens wardens_{volumes_, rewrites_, replicas_, gait_};
-  UsageRecorder usage_{replicas_, shares_, volumes_.all().front().files.errands().disk()};
-  Office office_;
-  Splits splits_{replicas_};
-  Router router_;
+  UsageRecorder usage_;
   std::optional<control::Controller> controller_;
-  CommonTime common_time_{replicas_.context()};
-  std::unique_ptr<archive::Archivist> archivist_;
-  std::unique_ptr<feed::Importers> importers_;
-  rpc::Server peers_;
-  redis::Server tenants_;
   Promise<bool> listening_;
   bool wants_restart_ = false;
   Scope scope_;

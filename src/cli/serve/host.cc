@@ -30,6 +30,7 @@ constexpr Duration kPrepareLimit = 1min;
 constexpr std::size_t kLeastCoresToPoll = 4;
 
 host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
+  const std::size_t cores = config.cores.value_or(os::CoreCount());
   return {.self = {.name = config.name,
                    .zone = config.zone,
                    .peer = config.peer,
@@ -39,7 +40,8 @@ host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
           .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
           .open_file_limit = os::OpenFileLimit(),
           .cluster = cluster,
-          .cores = config.cores.value_or(os::CoreCount()),
+          .cores = cores,
+          .shards = static_cast<std::uint32_t>(std::min(config.shards, cores)),
           .restless = config.restless,
           .reads_by_lease = config.reads_by_lease,
           .boot = os::BootId()};
@@ -149,7 +151,7 @@ class HostService final : public Service {
 
   [[nodiscard]] bool ready() override {
     const replication::Context& context = host_.replicas().context();
-    accounted_ = accounted_ || host_.replicas().Accounted();
+    accounted_ = accounted_ || host_.Accounted();
     return accounted_ && context.directory.Find(context.self) != nullptr &&
            !context.condition.leaving;
   }
@@ -157,7 +159,8 @@ class HostService final : public Service {
   Task<std::string> ReportMetrics() override {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
-    co_return HostMetrics(host_.Report(), census, host_.desk_counters(), host_.busiest(),
+    const host::HostReport report = co_await host_.Report();
+    co_return HostMetrics(report, census, host_.desk_counters(), host_.busiest(),
                           host_.replicas().context().directory.settings(), catalog_reachable_);
   }
 
@@ -181,7 +184,8 @@ class HostService final : public Service {
 }  // namespace
 
 Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const NodeConfig& config) {
-  if (config.cores.value_or(os::CoreCount()) >= kLeastCoresToPoll) {
+  // With shards, polling would take every core.
+  if (config.cores.value_or(os::CoreCount()) >= kLeastCoresToPoll && config.shards == 1) {
     environment.runtime().AllowPolling();
   }
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));

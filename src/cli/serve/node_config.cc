@@ -234,6 +234,15 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
         ->type_name("N")
         ->check(CLI::Range(1, 1024).description(""))
         ->envname("NEAP_CORES");
+    // Lets writes use that many cores. It is off since each shard has only an equal part of the
+    // memory, and reads lose their desks. Turn it on where one loop is full of the writes of many
+    // databases. See journal/shards.md.
+    command
+        .add_option("--shards", config.shards,
+                    "Experimental: the threads that own its databases (default: 1)")
+        ->type_name("N")
+        ->check(CLI::Range(1U, kMostShards).description(""))
+        ->envname("NEAP_SHARDS");
     // Saves each read a round trip to the followers. It is off since a machine whose clocks stood
     // still in a pause then serves old values. Turn it on where hosts are far apart and that can't
     // happen. See journal/confirmed-reads.md.

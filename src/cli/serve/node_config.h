@@ -42,6 +42,7 @@ struct NodeConfig {
   std::optional<std::uint64_t> cache_bytes;
   std::optional<std::size_t> cores;
   bool reads_by_lease = false;
+  std::size_t shards = 1;
   bool restless = false;
   // Workers.
   std::optional<std::size_t> slots;

@@ -6,14 +6,6 @@
 namespace neap::host {
 namespace {
 
-struct FindOutcome {
-  static constexpr rpc::Type kType = 111;
-  using Reply = Outcome;
-
-  DbId db{};
-  WriteTag tag;
-};
-
 // Version 0.5 sends it before a write that may be slow.
 struct WatchWrites {
   static constexpr rpc::Type kType = 112;

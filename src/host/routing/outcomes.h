@@ -26,6 +26,14 @@ struct Outcome {
   Bytes result;
 };
 
+struct FindOutcome {
+  static constexpr rpc::Type kType = 111;
+  using Reply = Outcome;
+
+  DbId db{};
+  WriteTag tag;
+};
+
 // On a primary: keeps a write in order, and has it logged with its result, as that is by then.
 class KeepingFence : public engine::Fence {
  public:

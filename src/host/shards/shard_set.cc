@@ -1,0 +1,193 @@
+#include "host/shards/shard_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "base/rare.h"
+#include "host/descriptors.h"
+#include "host/shards/through_main.h"
+#include "io/crossing.h"
+
+namespace neap::host {
+namespace {
+
+constexpr Duration kWatchPause = 250ms;
+// In pauses, so that a machine which stands still as a whole counts for only one. Its databases have
+// long had other primaries by then, but only a new start lets the host answer for itself again.
+constexpr int kStuckPauses = 1min / kWatchPause;
+constexpr std::size_t kMostSilentConnections = 32768;
+
+// What a further loop's copies start from.
+struct Beginning {
+  catalog::Directory::Copy directory;
+  std::vector<std::string> etcd_addresses;
+  Stretch stretch;
+};
+
+Task<bool> AfterPauses(io::Runtime& runtime, int pauses) {
+  for (int i = 0; i < pauses; ++i) co_await io::Sleep(runtime, kWatchPause);
+  co_return false;
+}
+
+}  // namespace
+
+// A shard on a loop of its own, with what stands in there for the main loop's parts.
+struct ShardSet::Further {
+  // Of `main`, it uses only what never changes, and keeps the rest for calls to the main loop.
+  Further(io::Loop& loop, const Shard::Parts& main, io::Consensus& store, Beginning beginning)
+      : consensus(loop, store, std::move(beginning.etcd_addresses)),
+        catalog(loop.runtime(), consensus),
+        directory(loop.runtime(), consensus, std::move(beginning.directory)),
+        incarnation(loop.runtime(), catalog, main.options.self.name),
+        shard({loop.runtime(), loop.network(), catalog, directory, incarnation, main.folders,
+               main.options, StoresThroughMain(loop, main.open_store),
+               [&loop, &main](RecordedRewrite row) {
+                 loop.Post(loop.loops().main(),
+                           [&main, row = std::move(row)] { main.record_rewrite(row); });
+               },
+               beginning.stretch}) {}
+
+  ConsensusThroughMain consensus;
+  catalog::Catalog catalog;
+  catalog::Directory directory;
+  catalog::Incarnation incarnation;
+  Shard shard;
+};
+
+ShardSet::ShardSet(const Shard::Parts& parts) : parts_(parts), main_(parts) {}
+
+ShardSet::~ShardSet() { Close(); }
+
+void ShardSet::Close() {
+  scope_.Cancel();
+  usher_.reset();
+  if (loops_) loops_->Stop();
+  main_.Close();
+}
+
+template <class Work>
+void ShardSet::TellFurther(const Work& work) {
+  for (std::size_t index = 0; index < further_.size(); ++index)
+    loops_->main().Post(loops_->at(index), [work, further = further_[index]] { work(*further); });
+}
+
+Task<Result<>> ShardSet::Spread(std::uint32_t count) {
+  NEAP_CHECK(count > 1 && count <= kMostShards && !loops_);
+  Rare<"host: it started with several shards">();
+  NEAP_CO_LET(loops_, parts_.network.OpenLoops(count));
+  io::Consensus& store = parts_.catalog.consensus();
+  std::vector<Task<Further*>> makings;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    io::Loop& loop = loops_->at(index);
+    Beginning beginning{parts_.directory.MakeCopy(), store.Addresses(), {index, count}};
+    makings.push_back(io::Call(loops_->main(), loop, [&loop, &parts = parts_, &store, beginning] {
+      const auto further = std::make_shared<Further>(loop, parts, store, beginning);
+      loop.House(further);
+      return further.get();
+    }));
+  }
+  further_ = co_await WhenAll(std::move(makings));
+
+  std::vector<replication::Shards::Member> members;
+  std::vector<Switchboard*> boards;
+  owners_.clear();
+  for (std::uint32_t index = 0; index <= count; ++index) {
+    Shard& shard = index < count ? *owners_.emplace_back(&further_[index]->shard) : main_;
+    members.push_back({index < count ? &loops_->at(index) : &loops_->main(), &shard.replicas()});
+    boards.push_back(&shard.switchboard());
+  }
+  main_.Join(members, boards, count);
+  accounted_.resize(count);
+  const auto join = [&](std::uint32_t index) {
+    return Ask(index, [=](Shard& shard) { shard.Join(members, boards, index); });
+  };
+  co_await shards().AskEach<void>(join);
+  scope_.Spawn(ShareDirectory());
+  for (std::uint32_t index = 0; index < count; ++index) scope_.Spawn(Fulfil(Watch(index), failure_));
+  co_return {};
+}
+
+Task<> ShardSet::ShareDirectory() {
+  for (;; co_await parts_.directory.changed().Wait()) {
+    TellFurther([copy = parts_.directory.MakeCopy()](Further& further) {
+      further.directory.Replace(copy);
+    });
+  }
+}
+
+void ShardSet::ShareIncarnation() {
+  const catalog::Incarnation& own = parts_.incarnation;
+  TellFurther([start = own.own().value_or(catalog::Start{}), moved = own.moved()](Further& further) {
+    further.incarnation.Share(start, moved);
+  });
+  for (std::size_t index = 0; index < further_.size(); ++index) {
+    const auto superseded = [further = further_[index]] { return further->incarnation.Superseded(); };
+    scope_.Spawn(Fulfil(io::Call(loops_->main(), loops_->at(index), superseded), failure_));
+  }
+}
+
+// It also keeps the shard's copies of what changes without a word.
+Task<Error> ShardSet::Watch(std::uint32_t index) {
+  for (;; co_await io::Sleep(parts_.runtime, kWatchPause)) {
+    const auto look = [further = further_[index], frozen = parts_.catalog.consensus().frozen(),
+                       format = parts_.runtime.format(), known = bool{accounted_[index]}] {
+      further->consensus.set_frozen(frozen);
+      further->shard.replicas().context().runtime.set_format(format);
+      return known || further->shard.replicas().Accounted();
+    };
+    const auto answered = [&]() -> Task<bool> {
+      accounted_[index] = co_await io::Call(loops_->main(), loops_->at(index), look);
+      co_return true;
+    };
+    if (co_await WhenEither(answered(), AfterPauses(parts_.runtime, kStuckPauses))) continue;
+    Rare<"host: one of its shards stayed stuck">();
+    co_return Error{ErrorKind::kSystem, fmt::format("shard {} has not answered for {:.0f} s", index,
+                                                    ToSeconds(kStuckPauses * kWatchPause))};
+  }
+}
+
+bool ShardSet::Accounted() {
+  if (further_.empty()) return main_.replicas().Accounted();
+  return std::ranges::count(accounted_, false) == 0;
+}
+
+Task<Result<>> ShardSet::Start() {
+  const Options& options = parts_.options;
+  // No replica hears from the catalog until the main loop has started too.
+  if (!further_.empty()) co_await AskAll([](Shard& shard) { shard.Start(); });
+  NEAP_CO_TRY(main_.switchboard().Listen(parts_.network, options.self.peer));
+  if (further_.empty()) {
+    NEAP_CO_TRY(main_.tenants().Listen(parts_.network, options.self.client));
+  } else {
+    const auto give = [this](std::uint32_t index, std::unique_ptr<io::Stream> stream,
+                             std::string input) {
+      io::Move(loops_->main(), loops_->at(index), std::move(stream),
+               [shard = owners_[index], input = std::move(input)](std::unique_ptr<io::Stream> moved) {
+                 shard->tenants().Admit(std::move(moved), input);
+               });
+    };
+    const std::size_t descriptors = ShareOutDescriptors(options.open_file_limit).tenants;
+    usher_.emplace(main_.replicas(), give,
+                   std::min(descriptors / (further_.size() + 1), kMostSilentConnections));
+    NEAP_CO_TRY(usher_->Listen(parts_.network, options.self.client));
+  }
+  main_.Start();
+  scope_.Spawn(Fulfil(main_.AwaitFailure(), failure_));
+  for (std::uint32_t index = 0; index < further_.size(); ++index)
+    scope_.Spawn(Fulfil(Ask(index, [](Shard& shard) { return shard.AwaitFailure(); }), failure_));
+  co_return {};
+}
+
+Task<Error> ShardSet::AwaitFailure() { return failure_.Get(); }
+
+Task<> ShardSet::HandOver() {
+  const std::vector<std::size_t> left =
+      co_await AskAll([](Shard& shard) { return shard.GiveUpDuties(); });
+  if (const std::size_t duties = std::reduce(left.begin(), left.end()); duties > 0)
+    spdlog::warn("stopping while {} databases still depend on this host", duties);
+  usher_.reset();
+  co_await AskAll([](Shard& shard) { return shard.Drain(); });
+}
+
+}  // namespace neap::host

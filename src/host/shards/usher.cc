@@ -1,0 +1,56 @@
+#include "host/shards/usher.h"
+
+#include "base/checksum.h"
+#include "redis/first_login.h"
+#include "redis/limits.h"
+
+namespace neap::host {
+
+struct Usher::Arrival final : io::Stream::Receiver {
+  Arrival(Usher& owner, std::unique_ptr<io::Stream> accepted)
+      : usher(owner), stream(std::move(accepted)), patience(owner.replicas_.context().runtime) {}
+
+  [[nodiscard]] std::size_t appetite_bytes() const override {
+    return redis::kMaxRequestBytesBeforeLogin;
+  }
+  void OnData(std::string_view bytes) override {
+    usher.give_(usher.Choose(bytes), std::move(stream), std::string(bytes));
+    End();
+  }
+  void OnClosed(const Error& /*why*/) override { End(); }
+  void End() { usher.waiting_.erase(place); }
+
+  Usher& usher;
+  std::unique_ptr<io::Stream> stream;
+  io::Timer patience;
+  std::list<Arrival>::iterator place;
+};
+
+Usher::Usher(replication::Replicas& replicas, Give give, std::size_t most_waiting)
+    : replicas_(replicas), give_(std::move(give)), most_waiting_(most_waiting) {}
+
+Usher::~Usher() = default;
+
+Result<> Usher::Listen(io::Network& network, const Address& address) {
+  NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants,
+                                     std::bind_front(&Usher::OnAccepted, this)));
+  return {};
+}
+
+void Usher::OnAccepted(std::unique_ptr<io::Stream> stream) {
+  if (!waiting_.empty() && waiting_.size() >= most_waiting_) waiting_.pop_front();
+  Arrival& arrival = waiting_.emplace_back(*this, std::move(stream));
+  arrival.place = std::prev(waiting_.end());
+  arrival.patience.Set(redis::kLoginTime, [&arrival] { arrival.End(); });
+  arrival.stream->Start(arrival);
+}
+
+// A database that is not on this host has all its connections on one shard too, and so one share.
+std::uint32_t Usher::Choose(std::string_view input) {
+  const replication::Shards& shards = replicas_.shards();
+  const std::optional<std::string> name = redis::GuessDatabase(input);
+  if (!name) return unnamed_++ % shards.count();
+  return shards.Of(replicas_.IdOf(*name).value_or(DbId{Checksum(*name)}));
+}
+
+}  // namespace neap::host
