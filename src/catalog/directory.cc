@@ -21,13 +21,16 @@ Task<Result<io::Consensus::Listing>> ListSome(io::Consensus& consensus,
 }
 
 Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, const NodeName& self)
-    : Directory(
-          runtime, consensus, Hooks{.list = [&consensus, self] {
-            return ListSome(consensus, {layout::kFormat, layout::kSettings, layout::NodeKey(self)});
-          }}) {}
+    : Directory(runtime, consensus, Hooks{.list = [&consensus, self] {
+                  return ListSome(consensus,
+                                  {layout::kFormat, layout::kSettings, layout::NodeKey(self)});
+                }}) {}
 
 Directory::Directory(io::Runtime& runtime, io::Consensus& consensus, Hooks hooks)
-    : runtime_(runtime), consensus_(consensus), hooks_(std::move(hooks)), own_(std::make_shared<Contents>()) {
+    : runtime_(runtime),
+      consensus_(consensus),
+      hooks_(std::move(hooks)),
+      own_(std::make_shared<Contents>()) {
   scope_.Spawn(Mirror(runtime, consensus, layout::kDirectory,
                       {.list = hooks_.list,
                        .listing = [this] { own_->controller.clear(); },

@@ -55,8 +55,8 @@ Host::Host(io::Runtime& runtime, std::vector<DataFolder> folders, io::Network& n
       enlistment_(runtime, network, catalog_, directory_, options_.self, options_.cluster),
       volumes_(folders_, {runtime, catalog_, options_.self.name, options_.cluster},
                options_.given_up),
-      shards_({runtime, network, catalog_, directory_, enlistment_.incarnation(), folders_, options_,
-               OpeningOnce(options_.open_store),
+      shards_({runtime, network, catalog_, directory_, enlistment_.incarnation(), folders_,
+               options_, OpeningOnce(options_.open_store),
                [this](RecordedRewrite row) { rewrites_.Add(std::move(row)); }}),
       usage_(
           replicas_.context(),
@@ -154,9 +154,9 @@ void Host::ServePeers() {
         co_await directory_copy_.Saved();
         co_return RecallCluster();
       });
-  handlers_.On<DescribeLoad>(
-      [this](rpc::Channel&, DescribeLoad) -> Task<Result<LoadReport>> {
- co_return co_await shards_.Describe(LoadReport{.nearly_full = wardens_.NearlyFull()}); });
+  handlers_.On<DescribeLoad>([this](rpc::Channel&, DescribeLoad) -> Task<Result<LoadReport>> {
+    co_return co_await shards_.Describe(LoadReport{.nearly_full = wardens_.NearlyFull()});
+  });
   handlers_.On<ListRewrites>(
       [this](rpc::Channel&, ListRewrites request) { return rewrites_.Read(std::move(request)); });
   handlers_.On<ReviewRewrites>(

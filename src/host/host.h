@@ -48,7 +48,9 @@ class Host {
   Task<HostReport> Report();
   // See Replicas::Accounted.
   [[nodiscard]] bool Accounted() { return shards_.Accounted(); }
-  [[nodiscard]] redis::DeskCounters desk_counters() { return shards_.main().tenants().desk_counters(); }
+  [[nodiscard]] redis::DeskCounters desk_counters() {
+    return shards_.main().tenants().desk_counters();
+  }
   [[nodiscard]] const UsageRecorder::Busiest& busiest() const { return usage_.busiest(); }
   // The main loop's, of which there are none if it has several shards.
   [[nodiscard]] replication::Replicas& replicas() { return replicas_; }

@@ -33,8 +33,8 @@ Task<bool> FallsShort(replication::Replicas& replicas, LogEnd end, bool folder_m
     co_return *found;
   co_return !folder_missing &&
       std::ranges::all_of(replicas.contexts(), [&](replication::Context& folder) {
-    return folder.opened && !folder.failure && !folder.log.set_aside().MayHold(end.db);
-  });
+        return folder.opened && !folder.failure && !folder.log.set_aside().MayHold(end.db);
+      });
 }
 
 // Only the logs that were written last are noted, and they stand for all. The one that showed it

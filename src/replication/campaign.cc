@@ -109,7 +109,8 @@ Task<> Replica::Campaign() {
     co_await AwaitReturn();
   } else if (record().config.primary != context_.self && !primary_fell_silent_) {
     // The call tells a primary that started first to dial again.
-    if (store_.standing() == Standing::kRestarted) (void)context_.links.To(record().config.primary, record().id);
+    if (store_.standing() == Standing::kRestarted)
+      (void)context_.links.To(record().config.primary, record().id);
     co_await io::WaitAtMost(runtime, brand_new ? kSilence : kFirstWait, changed_);
   }
 

@@ -141,7 +141,8 @@ struct Context : Services, Storage {
     co_return co_await commons.dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
   }
 
-  // One compare-and-swap, made by the main loop. Returns the record as it then is, whether or not that applied.
+  // One compare-and-swap, made by the main loop. Returns the record as it then is, whether or not
+  // that applied.
   Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next,
                                        std::vector<io::Consensus::Item> conditions = {});
 

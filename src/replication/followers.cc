@@ -35,7 +35,8 @@ void Followers::Adopt(const catalog::Database& record) {
   }
   leavers_.clear();
   for (const catalog::Holder& holder : record.holders) {
-    if (!IsMember(record, holder.host)) leavers_.push_back(context_.links.To(holder.host, record.id));
+    if (!IsMember(record, holder.host))
+      leavers_.push_back(context_.links.To(holder.host, record.id));
   }
   in_sync_ = record.config.in_sync;
 }

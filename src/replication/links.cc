@@ -116,9 +116,8 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
       muted_(std::move(muted)),
       clock_(runtime.Now(), runtime.WallTime()),
       timer_(runtime) {
-  handlers_.On<Pong>([this](rpc::Channel& channel, const Pong& pong) {
-    OnPong(*by_channel_.at(&channel), pong);
-  });
+  handlers_.On<Pong>(
+      [this](rpc::Channel& channel, const Pong& pong) { OnPong(*by_channel_.at(&channel), pong); });
   timer_.Set(kIdleTick, [this] { Tick(); });
 }
 

@@ -102,11 +102,11 @@ class Link final : public Confirmer {
   const io::Runtime& runtime_;
   std::shared_ptr<rpc::Channel> channel_;
   NodeName peer_;
-  std::shared_ptr<Link> first_;  // Unless it is that itself.
+  std::shared_ptr<Link> first_;    // Unless it is that itself.
   std::optional<DbId> for_shard_;  // Without one, it ends at the peer's main loop.
   bool said_shard_ = false;
   std::uint32_t shards_ = 1;  // The peer's, as last heard. Only the first link's counts.
-  std::string machine_;  // That it was dialled at.
+  std::string machine_;       // That it was dialled at.
   bool to_self_ = false;
   bool late_ = false;  // The last Pong was.
   bool up_ = false;

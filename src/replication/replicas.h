@@ -1,5 +1,5 @@
-// replication/replicas.h: all the replicas on one shard. It recovers them from the disk, follows the
-// host's part of the catalog, and passes each message to the replica that it is for.
+// replication/replicas.h: all the replicas on one shard. It recovers them from the disk, follows
+// the host's part of the catalog, and passes each message to the replica that it is for.
 //
 // A replica is created only on the catalog's word, never on a peer's: a primary that was deposed
 // long ago must not find new followers.
@@ -37,7 +37,8 @@ class Replicas {
   void Join(std::vector<Shards::Member> members, std::uint32_t own);
   // Opens each folder's file store and log. Of several, it does without one whose disk fails.
   Task<Result<>> Open();
-  // On the main loop, once this start is in the catalog. It may fetch its part while the log is still being opened.
+  // On the main loop, once this start is in the catalog. It may fetch its part while the log is
+  // still being opened.
   void FollowCatalog();
   // Takes part in replication, until every folder has failed.
   Task<Error> Run(rpc::Handlers& handlers);

@@ -77,8 +77,10 @@ class Shards {
   template <class Work>
   void Tell(std::uint32_t index, Work work) const {
     if (index == own()) return work(*members_[index].replicas);
-    loop(own()).Post(loop(index), [work = std::move(work), replicas = members_[index].replicas](
-                                      ) mutable { work(*replicas); });
+    loop(own()).Post(loop(index),
+                     [work = std::move(work), replicas = members_[index].replicas]() mutable {
+                       work(*replicas);
+                     });
   }
   template <class Work>
   void TellAll(const Work& work) const {

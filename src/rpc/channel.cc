@@ -132,7 +132,8 @@ void Channel::WriteEncoded(const Header& header, const Bytes& body) {
 bool Channel::movable() const {
   const bool accepted = origin_ == Origin::kAccepted || origin_ == Origin::kMoved;
   return accepted && !pinned_ && !closed() && pending_.empty() && answers_.empty() &&
-         lasting_answers_.empty() && (!pieces_ || (pieces_->sender.idle() && pieces_->joiner.idle()));
+         lasting_answers_.empty() &&
+         (!pieces_ || (pieces_->sender.idle() && pieces_->joiner.idle()));
 }
 
 void Channel::MoveOut(const Request& request, Mover mover) {

@@ -78,7 +78,7 @@ TEST_F(FleetSize, TheControllerNoticesALossWithinTwoSeconds) {
   world.RunFor(2s);
   for (std::size_t host = 0; host < 3; ++host) fleet.machine(host).runtime().Pause();
   const Duration lost = world.elapsed();
-  const auto noticed = [&] { return controller.Report().unreachable_databases == 1; };
+  const auto noticed = [&] { return controller.Report().RunAtOnce()->unreachable_databases == 1; };
   while (!noticed() && world.elapsed() - lost < 1min) world.RunFor(50ms);
   RecordProperty("seconds", std::to_string(ToSeconds(world.elapsed() - lost)));
   EXPECT_LE(world.elapsed() - lost, 2s);

@@ -82,7 +82,7 @@ TEST_P(MissedDropTest, TheLiveNamesakeIsKeptWhateverTheClocksSay) {
 
 TEST_F(MissedDropTest, WhatNobodyRemembersDroppingIsKeptUntilItIsDroppedAgain) {
   // Having erased it, a host still has its record in memory until the catalog confirms that.
-  const auto forgot = [&](std::size_t host) { return !rig.host(host).replicas().Find(Rig::kDb); };
+  const auto forgot = [&](std::size_t host) { return !rig.replicas(host).Find(Rig::kDb); };
   ASSERT_TRUE(rig.world().RunUntil([&] { return forgot(0) && forgot(1); }, 10s));
   LoseTheCatalog();
   Rebuild(false);

@@ -18,7 +18,8 @@ class StandInHost {
         directory_(machine.runtime(), machine.consensus()),
         controller_(machine.runtime(), machine.network(), catalog_, directory_, machine.name()),
         server_(machine.runtime(), handlers_) {
-    Controller::Serve(handlers_, [replicas]() -> Task<Usage> { co_return Usage{.replicas = replicas()}; });
+    Controller::Serve(handlers_,
+                      [replicas]() -> Task<Usage> { co_return Usage{.replicas = replicas()}; });
     controller_.Attend(handlers_);
     NEAP_CHECK(server_.Listen(machine.network(), machine.name() + ":1"));
   }

@@ -35,8 +35,9 @@ std::string Value(std::string_view tag, std::size_t key) {
 
 }  // namespace
 
-Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
+Cluster::Cluster(std::size_t hosts, std::uint64_t seed, std::uint32_t shards)
     : world_(seed),
+ shards_(shards),
       hosts_(hosts),
       exits_(hosts),
       worker_(&world_.AddMachine("worker")),
@@ -65,9 +66,26 @@ Cluster::Cluster(std::size_t hosts, std::uint64_t seed)
 }
 
 replication::Replica& Cluster::replica(std::size_t host) {
-  replication::Replica* const replica = hosts_[host]->replicas().Find(kDb);
+  replication::Replica* const replica = replicas(host).Find(kDb);
   NEAP_CHECK(replica != nullptr);
   return *replica;
+}
+
+std::uint32_t Cluster::DefaultShards() {
+  const char* const given = secure_getenv("NEAP_TEST_SHARDS");
+  return given != nullptr ? std::stoul(given) : 1;
+}
+
+// With one shard it takes no time.
+HostReport Cluster::Report(std::size_t host) {
+  Host& its = *hosts_[host];
+  if (!its.replicas().shards().several()) return its.Report().RunAtOnce().value();
+  std::optional<HostReport> report;
+  machine(host).Spawn([](Host& asked, std::optional<HostReport>& answer) -> Task<> {
+    answer = co_await asked.Report();
+  }(its, report));
+  NEAP_CHECK(world_.RunUntil([&] { return report.has_value(); }, 1min));
+  return report.value();
 }
 
 catalog::Database Cluster::Record() { return world_.Run(catalog_.Get(kDb)).value(); }
@@ -81,7 +99,8 @@ std::vector<NodeName> Cluster::InSync() {
 Options Cluster::OptionsOf(std::size_t host) {
   return {.self = NodeOf(machine(host), catalog::Role::kHost),
           .memory_bytes = 256 * kKiB,
-          .cache_bytes = 64 * kKiB};
+          .cache_bytes = 64 * kKiB,
+.shards = shards_};
 }
 
 void Cluster::Start(std::size_t host, Options options, const std::vector<std::size_t>& disks) {
@@ -130,7 +149,7 @@ bool Cluster::Settle() {
     if (!catalog::Settled(Record())) continue;
     for (std::size_t host = 0; host < hosts_.size(); ++host) {
       if (!machine(host).running()) continue;
-      const replication::Primary* const primary = hosts_[host]->replicas().PrimaryOf(kDb);
+      const replication::Primary* const primary = replicas(host).PrimaryOf(kDb);
       if (primary != nullptr && primary->serving()) return true;
     }
   }

@@ -20,7 +20,10 @@ class Cluster {
   static constexpr DbId kDb{1};
 
   // The database is on the first three hosts, and host 0 leads it.
-  explicit Cluster(std::size_t hosts = 3, std::uint64_t seed = 1);
+  explicit Cluster(std::size_t hosts = 3, std::uint64_t seed = 1,
+ std::uint32_t shards = DefaultShards());
+  // One, unless NEAP_TEST_SHARDS is set.
+  [[nodiscard]] static std::uint32_t DefaultShards();
 
   [[nodiscard]] sim::World& world() { return world_; }
   [[nodiscard]] sim::Machine& machine(std::size_t host) { return *machines_[host]; }
@@ -28,10 +31,12 @@ class Cluster {
   // The host must be running.
   [[nodiscard]] Host& host(std::size_t host) { return *hosts_[host]; }
   [[nodiscard]] replication::Replica& replica(std::size_t host);
-  [[nodiscard]] replication::Replicas& replicas(std::size_t host) {
-    return hosts_[host]->replicas();
+  // Those of the shard that has the database.
+  [[nodiscard]] replication::Replicas& replicas(std::size_t host, DbId db = kDb) {
+    Host& its = *hosts_[host];
+    return its.shards().Peek(its.replicas().shards().Of(db)).replicas();
   }
-  [[nodiscard]] HostReport Report(std::size_t host) { return hosts_[host]->Report(); }
+  [[nodiscard]] HostReport Report(std::size_t host);
   [[nodiscard]] catalog::Database Record();
   [[nodiscard]] std::vector<NodeName> InSync();
 
@@ -71,6 +76,7 @@ class Cluster {
 
  private:
   sim::World world_;
+  const std::uint32_t shards_;
   std::vector<sim::Machine*> machines_;
   std::vector<Host*> hosts_;
   std::vector<std::string> exits_;

@@ -73,7 +73,7 @@ class ListingBesideWriters : public Listing {
   }
 
   [[nodiscard]] std::uint64_t reruns() {
-    return cluster_.host(0).Report().engines.transactions_rerun;
+    return cluster_.Report(0).engines.transactions_rerun;
   }
 
   std::size_t swaps_ = 0;

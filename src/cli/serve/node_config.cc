@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/stretch.h"
 #include "catalog/records.h"
 #include "os/address.h"
 #include "os/files.h"

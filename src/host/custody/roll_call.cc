@@ -174,8 +174,9 @@ Task<RollCall::Holdings> RollCall::ListHeld() {
     Holdings held;
     for (const auto& [id, replica] : shard.all()) {
       const Database& record = replica->record();
-      held[id] = {replica->context().folder, record.version > 0,
-                  purge::EntryOf(record, {shard.context().self, catalog::kUnnamedFolder}) != nullptr};
+      held[id] = {
+          replica->context().folder, record.version > 0,
+          purge::EntryOf(record, {shard.context().self, catalog::kUnnamedFolder}) != nullptr};
     }
     return held;
   };
@@ -185,7 +186,8 @@ Task<RollCall::Holdings> RollCall::ListHeld() {
 }
 
 // `strangers` are the folders here that the catalog has never heard of.
-void RollCall::Amend(Database& record, const Holdings& held, const Ids& left, const Ids& strangers) const {
+void RollCall::Amend(Database& record, const Holdings& held, const Ids& left,
+                     const Ids& strangers) const {
   const NodeName& self = context_.self;
   for (const FolderId id : volumes_.given_up()) purge::Unlist(record, {self, id});
   const auto replica = held.find(record.id);

@@ -45,7 +45,8 @@ void RoomKeeper::Start() {
   load_.Start();
   context_.files.errands().space().Watch(
       {[this] { return context_.memory_bytes; }, [this] { return load_.FindLargest().slice_bytes; },
-       [this] { return load_.FindLargest().database_bytes; }, [this] { return context_.load.replicas; }},
+       [this] { return load_.FindLargest().database_bytes; },
+       [this] { return context_.load.replicas; }},
       [this] { OnChanged(); });
   // Opening the log may have found that out, with nobody to tell.
   if (context_.files.errands().space().low()) OnChanged();

@@ -147,7 +147,8 @@ Task<Result<Sightings>> Search::Answer(Scout request) {
   if (!context_.directory.ready()) co_return Fail(ErrorKind::kUnavailable, "it is starting");
   Sightings seen;
   for (const std::string& name : request.names) {
-    if (auto record = co_await replicas_.FindOnHost(name)) seen.records.push_back(*std::move(record));
+    if (auto record = co_await replicas_.FindOnHost(name))
+      seen.records.push_back(*std::move(record));
   }
   std::vector<Task<Result<Sightings>>> calls;
   calls.reserve(request.others.size());

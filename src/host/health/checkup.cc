@@ -38,7 +38,8 @@ void NoteStripped(replication::Replicas& shard, replication::Context& folder) {
   shard.Reconsider();
 }
 
-Task<Result<>> ReportVanishedFiles(replication::Replicas& shard, replication::Context& folder, io::Disk& disk) {
+Task<Result<>> ReportVanishedFiles(replication::Replicas& shard, replication::Context& folder,
+                                   io::Disk& disk) {
   std::set<files::Numbers<2>> expected;
   for (const auto& [id, replica] : shard.In(folder)) {
     for (const FileInfo& file : replica->store().NeededFiles()) {

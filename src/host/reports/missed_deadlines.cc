@@ -17,7 +17,8 @@ bool Missed(const schedule::Rewrite& state) {
 
 }  // namespace
 
-Task<> RecordMissedDeadlines(replication::Replicas& replicas, std::function<void(RecordedRewrite)> record_row) {
+Task<> RecordMissedDeadlines(replication::Replicas& replicas,
+                             std::function<void(RecordedRewrite)> record_row) {
   io::Runtime& runtime = replicas.context().runtime;
   CommonTime time(replicas.context());
   for (;;) {

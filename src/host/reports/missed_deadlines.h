@@ -10,6 +10,7 @@
 namespace neap::host {
 
 // Runs for ever. Start it as soon as the replicas are open, before they have caught up.
-Task<> RecordMissedDeadlines(replication::Replicas& replicas, std::function<void(RecordedRewrite)> record_row);
+Task<> RecordMissedDeadlines(replication::Replicas& replicas,
+                             std::function<void(RecordedRewrite)> record_row);
 
 }  // namespace neap::host

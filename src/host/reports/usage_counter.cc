@@ -22,8 +22,9 @@ void UsageCounter::Add(DbId id, std::string_view name, const tenancy::BilledUsag
 }
 
 Task<std::map<DbId, UsageRow>> UsageCounter::Take(Duration elapsed) {
-  co_await VisitShares(replicas_.context().runtime, shares_,
-                       [&](const std::string& name, DbId id, auto& share) { Add(id, name, share.TakeUsage()); });
+  co_await VisitShares(
+      replicas_.context().runtime, shares_,
+      [&](const std::string& name, DbId id, auto& share) { Add(id, name, share.TakeUsage()); });
   co_await CountStorage(elapsed);
   co_return std::exchange(fresh_, {});
 }
@@ -38,7 +39,8 @@ Task<> UsageCounter::CountStorage(Duration elapsed) {
     led.emplace(id, primary->epoch());
     // After a long pause it may have yet to hear that it was replaced.
     const auto before = led_.find(id);
-    if (before == led_.end() || before->second != primary->epoch() || elapsed > UsageRecorder::kPeriod + 2s)
+    if (before == led_.end() || before->second != primary->epoch() ||
+        elapsed > UsageRecorder::kPeriod + 2s)
       return;
     const std::uint64_t bytes = FileBytes(replica) -
                                 ForeignBytes(replica.store().history().manifest()) +

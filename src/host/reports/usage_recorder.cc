@@ -42,7 +42,8 @@ Task<> UsageRecorder::Finish() {
 Task<std::map<DbId, UsageRow>> UsageRecorder::Count(Duration elapsed) {
   std::map<DbId, UsageRow> all;
   for (const std::map<DbId, UsageRow>& some : co_await count_(elapsed)) {
-    for (const auto& [id, row] : some) all.try_emplace(id, id, row.name).first->second.usage.Add(row.usage);
+    for (const auto& [id, row] : some)
+      all.try_emplace(id, id, row.name).first->second.usage.Add(row.usage);
   }
   std::vector<UsageRow> rows;
   for (const auto& [id, row] : all) {

@@ -63,7 +63,7 @@ class UsageRecorder {
   Semaphore recording_{1};
   Uptime recorded_ = runtime_.Now();
   std::optional<SheetId> sheet_;
-  std::map<DbId, UsageRow> rows_;      // Of that sheet.
+  std::map<DbId, UsageRow> rows_;  // Of that sheet.
   Busiest busiest_;
   Uptime next_repair_{};
   Scope scope_;

@@ -25,7 +25,8 @@ Task<Result<>> AddClients(Task<Result<std::string>> call, std::string& lines, bo
 
 }  // namespace
 
-Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Switchboard& switchboard, ListClients request) {
+Task<Result<std::string>> ListClientsElsewhere(replication::Context& context,
+                                               Switchboard& switchboard, ListClients request) {
   if (!context.directory.ready()) co_return std::string(redis::kIncompleteListLine);
   std::string lines;
   bool incomplete = false;

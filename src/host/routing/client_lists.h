@@ -21,6 +21,7 @@ struct ListClients {
 };
 
 // The lines end with redis::kIncompleteListLine unless each of them answers.
-Task<Result<std::string>> ListClientsElsewhere(replication::Context& context, Switchboard& switchboard, ListClients request);
+Task<Result<std::string>> ListClientsElsewhere(replication::Context& context,
+                                               Switchboard& switchboard, ListClients request);
 
 }  // namespace neap::host

@@ -20,7 +20,8 @@ void ServeCursors(rpc::Handlers& handlers, redis::Cursors& cursors) {
       [&cursors](rpc::Channel&, FindCursor request) { return Answer(cursors, request); });
 }
 
-Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors, FindCursor request) {
+Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors,
+                   FindCursor request) {
   std::vector<Task<Result<redis::Bookmark>>> calls;
   if (redis::Cursors::MayHaveDrawn(context.self, request.cursor))
     calls = switchboard.AskOthers(request, kAskLimit);

@@ -22,6 +22,7 @@ struct FindCursor {
 
 void ServeCursors(rpc::Handlers& handlers, redis::Cursors& cursors);
 // Saves it in `cursors`, if it is found.
-Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors, FindCursor request);
+Task<> FetchCursor(replication::Context& context, Switchboard& switchboard, redis::Cursors& cursors,
+                   FindCursor request);
 
 }  // namespace neap::host

@@ -28,13 +28,15 @@ namespace neap::host {
 
 class Router final : public redis::Backend {
  public:
-  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs, Switchboard& switchboard)
+  Router(replication::Replicas& replicas, tenancy::Shares& shares, CallBacks& call_backs,
+         Switchboard& switchboard)
       : replicas_(replicas),
         context_(replicas.context()),
         locator_(replicas),
         passwords_(context_.runtime),
         shares_(shares),
-        call_backs_(call_backs), switchboard_(switchboard) {}
+        call_backs_(call_backs),
+        switchboard_(switchboard) {}
 
   // Takes what other hosts forward.
   void Serve(rpc::Handlers& handlers);

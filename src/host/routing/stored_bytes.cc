@@ -20,7 +20,8 @@ Task<Result<std::uint64_t>> StoredBytes(replication::Replicas& replicas,
                                         const catalog::Database& record) {
   Result<std::uint64_t> here = StoredBytesHere(replicas, record.id);
   const NodeName primary = record.config.primary;
-  if (here || primary.empty() || replicas.IsHere(primary, record.id) || context.runtime.format() < Format::kV6)
+  if (here || primary.empty() || replicas.IsHere(primary, record.id) ||
+      context.runtime.format() < Format::kV6)
     co_return here;
   co_return co_await context.Call(primary, MeasureReplica{record.id}, 1s);
 }

@@ -101,7 +101,7 @@ Task<Instant> Consulted(CommonTime& time) {
 
 // Returns whether the clock changed. Without one, rewrites are asked for at all hours.
 bool FollowHours(std::shared_ptr<const schedule::PoolClock>& clock,
-                        const std::optional<schedule::OfficeHours>& hours) {
+                 const std::optional<schedule::OfficeHours>& hours) {
   if (hours == (clock ? std::optional(clock->hours()) : std::nullopt)) return false;
   clock = nullptr;
   if (!hours) return true;
@@ -129,7 +129,9 @@ bool FollowSettings(engine::Shared& engines, const catalog::Directory& directory
 Shard::Files::Files(const Parts& parts, io::Disk& disk, table::Cache& cache)
     : store(parts.runtime, disk, parts.network, FileOptions(parts)),
       pool(parts.runtime, parts.network, store,
-           [&directory = parts.directory]() -> const std::vector<Address>& { return directory.workers(); }),
+           [&directory = parts.directory]() -> const std::vector<Address>& {
+             return directory.workers();
+           }),
       engines{parts.runtime, store, cache, pool, engine::MemoryBudget(MemoryLimits(parts))} {}
 
 Shard::Shard(Parts parts)
@@ -148,8 +150,8 @@ Shard::Shard(Parts parts)
                  },
                  options_.boot, options_.reads_by_lease},
                 Furnish(parts), ReplicasLimits(parts)),
-      archivist_(replicas_,
-                 {std::move(parts.open_store), ImageOf, [this] { return Consulted(common_time_); }}),
+      archivist_(replicas_, {std::move(parts.open_store), ImageOf,
+                             [this] { return Consulted(common_time_); }}),
       importers_(std::make_unique<feed::Importers>(replicas_, shares_)),
       tenants_(std::in_place, runtime_, router_, shares_, TenantsOptions(parts)) {
   tenants_->set_address(options_.self.client);

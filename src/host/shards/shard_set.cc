@@ -13,8 +13,9 @@ namespace neap::host {
 namespace {
 
 constexpr Duration kWatchPause = 250ms;
-// In pauses, so that a machine which stands still as a whole counts for only one. Its databases have
-// long had other primaries by then, but only a new start lets the host answer for itself again.
+// In pauses, so that a machine which stands still as a whole counts for only one. Its databases
+// have long had other primaries by then, but only a new start lets the host answer for itself
+// again.
 constexpr int kStuckPauses = 1min / kWatchPause;
 constexpr std::size_t kMostSilentConnections = 32768;
 
@@ -104,7 +105,8 @@ Task<Result<>> ShardSet::Spread(std::uint32_t count) {
   };
   co_await shards().AskEach<void>(join);
   scope_.Spawn(ShareDirectory());
-  for (std::uint32_t index = 0; index < count; ++index) scope_.Spawn(Fulfil(Watch(index), failure_));
+  for (std::uint32_t index = 0; index < count; ++index)
+    scope_.Spawn(Fulfil(Watch(index), failure_));
   co_return {};
 }
 
@@ -118,11 +120,12 @@ Task<> ShardSet::ShareDirectory() {
 
 void ShardSet::ShareIncarnation() {
   const catalog::Incarnation& own = parts_.incarnation;
-  TellFurther([start = own.own().value_or(catalog::Start{}), moved = own.moved()](Further& further) {
-    further.incarnation.Share(start, moved);
-  });
+  TellFurther([start = own.own().value_or(catalog::Start{}),
+               moved = own.moved()](Further& further) { further.incarnation.Share(start, moved); });
   for (std::size_t index = 0; index < further_.size(); ++index) {
-    const auto superseded = [further = further_[index]] { return further->incarnation.Superseded(); };
+    const auto superseded = [further = further_[index]] {
+      return further->incarnation.Superseded();
+    };
     scope_.Spawn(Fulfil(io::Call(loops_->main(), loops_->at(index), superseded), failure_));
   }
 }
@@ -162,10 +165,11 @@ Task<Result<>> ShardSet::Start() {
   } else {
     const auto give = [this](std::uint32_t index, std::unique_ptr<io::Stream> stream,
                              std::string input) {
-      io::Move(loops_->main(), loops_->at(index), std::move(stream),
-               [shard = owners_[index], input = std::move(input)](std::unique_ptr<io::Stream> moved) {
-                 shard->tenants().Admit(std::move(moved), input);
-               });
+      io::Move(
+          loops_->main(), loops_->at(index), std::move(stream),
+          [shard = owners_[index], input = std::move(input)](std::unique_ptr<io::Stream> moved) {
+            shard->tenants().Admit(std::move(moved), input);
+          });
     };
     const std::size_t descriptors = ShareOutDescriptors(options.open_file_limit).tenants;
     usher_.emplace(main_.replicas(), give,

@@ -1,4 +1,5 @@
-// host/shards/shard_set.h: a host's shards, as its main loop makes them, asks them and watches them.
+// host/shards/shard_set.h: a host's shards, as its main loop makes them, asks them and watches
+// them.
 #pragma once
 
 #include <memory>

@@ -1,8 +1,9 @@
-// host/shards/switchboard.h: takes peers' channels, and gets each message to the loop that it is for.
+// host/shards/switchboard.h: takes peers' channels, and gets each message to the loop that it is
+// for.
 //
-// So callers need not know that a host has shards. A call about one database is passed to its shard,
-// one about all goes to every shard, and any that a shard has no handler for goes to the main loop.
-// Some messages take their whole channel along instead. See host/shards/destinations.h.
+// So callers need not know that a host has shards. A call about one database is passed to its
+// shard, one about all goes to every shard, and any that a shard has no handler for goes to the
+// main loop. Some messages take their whole channel along instead. See host/shards/destinations.h.
 //
 // A link is never moved, and its heartbeats and logs are never passed on: see replication/links.h.
 #pragma once

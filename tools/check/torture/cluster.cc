@@ -196,7 +196,8 @@ Task<> Cluster::RunHost(Node& node) {
                                                .cache_bytes = setup_.cache_bytes,
                                                .piece_bytes = setup_.piece_bytes,
                                                .cores = setup_.cores,
-                                               .restless = true,
+                                               .shards = setup_.ShardsAt(node.name(), ++node.starts),
+.restless = true,
                                                .reads_by_lease = setup_.reads_by_lease,
                                                .given_up = node.given_up,
                                                .open_store = StoresOf(machine)});
@@ -263,8 +264,8 @@ Task<> Cluster::EndExcuse(Node& node) {
   };
   do {
     co_await io::Sleep(node.machine.runtime(), 10ms);
-  } while (!node.host->replicas().listed() || !node.host->replicas().all_opened() ||
-           !std::ranges::all_of(node.host->replicas().all(), told));
+  } while (!node.listed() || !node.host->replicas().all_opened() ||
+           !std::ranges::all_of(node.replicas(), told));
   // A copy may have started meanwhile, which this process has yet to give way to.
   if (!copy_runs) node.excused_until = world_.WallTime();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 #include <vector>
 
 #include "audit/plan.h"
@@ -23,8 +24,27 @@ using Images = std::vector<sim::Disk::Image>;  // One for each of a host's disks
 struct Node {
   [[nodiscard]] const NodeName& name() const { return record.name; }
   // Null unless it is a running host that has a replica of the database.
-  [[nodiscard]] const replication::Replica* Find(DbId id) const {
-    return host == nullptr ? nullptr : host->replicas().Find(id);
+  [[nodiscard]] replication::Replica* Find(DbId id) const {
+    if (host == nullptr) return nullptr;
+    return host->shards().Peek(host->replicas().shards().Of(id)).replicas().Find(id);
+  }
+  // These four are for a running host.
+  [[nodiscard]] auto shards() const {
+    const auto peek = [this](std::uint32_t index) -> replication::Replicas& {
+      return host->shards().Peek(index).replicas();
+    };
+    return std::views::iota(0U, host->replicas().shards().count()) | std::views::transform(peek);
+  }
+  [[nodiscard]] auto replicas() const {
+    return shards() | std::views::transform(&replication::Replicas::all) | std::views::join;
+  }
+  [[nodiscard]] auto ReplicasIn(const replication::Context& folder) const {
+    return replicas() | std::views::filter([number = folder.folder](const auto& entry) {
+             return entry.second->context().folder == number;
+           });
+  }
+  [[nodiscard]] bool listed() const {
+    return std::ranges::all_of(shards(), &replication::Replicas::listed);
   }
 
   void RollBack(Instant now) {
@@ -58,6 +78,7 @@ struct Node {
   std::vector<host::FolderId> given_up;
   sim::Disk* refused = nullptr;        // The operator empties it before the next start.
   std::vector<sim::Disk*> unlabelled;  // At a time when no copy could be spared.
+  std::uint64_t starts = 0;
   int exits = 0;                       // Of its own accord.
   bool destroyed = false;
   sim::Disk* stripped = nullptr;  // A fault that lasts removed files under its running process.

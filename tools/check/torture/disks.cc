@@ -20,7 +20,7 @@ bool HasItsFiles(const Node& host, const replication::Context& folder) {
     return found != paths.end() && found->starts_with(prefix);
   };
   return has("log/") &&
-         std::ranges::all_of(host.host->replicas().In(folder), [&](const auto& entry) {
+         std::ranges::all_of(host.ReplicasIn(folder), [&](const auto& entry) {
            return std::ranges::all_of(
                entry.second->store().NeededFiles(), [&](const FileInfo& file) {
                  return has("files/" + files::NameOf<2>({static_cast<std::uint64_t>(entry.first),

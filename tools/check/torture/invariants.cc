@@ -40,7 +40,7 @@ Result<> CheckSettled(const Cluster& cluster, const catalog::Database& record) {
 Result<> CheckFiles(const Node& host, const replication::Context& folder) {
   std::map<std::string, FileInfo> live;
   std::set<std::string> checkpoints;
-  for (const auto& [id, replica] : host.host->replicas().In(folder)) {
+  for (const auto& [id, replica] : host.ReplicasIn(folder)) {
     if (!replica->store().member()) continue;
     checkpoints.insert("checkpoints/" + files::NameOf<1>({static_cast<std::uint64_t>(id)}));
     for (const FileInfo& file : engine::Files(replica->store().history().manifest())) {
@@ -74,10 +74,11 @@ Result<> CheckFiles(const Node& host, const replication::Context& folder) {
 Result<> Agreement::Check(const Cluster& cluster) {
   for (const Node* host : cluster.hosts()) {
     if (host->host == nullptr) continue;
-    if (host->host->replicas().context().counters.malformed_messages > 0) {
+    for (replication::Replicas& shard : host->shards()) {
+      if (shard.context().counters.malformed_messages == 0) continue;
       return Broken("a replica broke the protocol\n{} refused its message", host->name());
     }
-    for (const auto& [id, replica] : host->host->replicas().all()) {
+    for (const auto& [id, replica] : host->replicas()) {
       const replication::Store& store = replica->store();
       if (!store.sound() || IsFalseStart(*host, store)) continue;
       NEAP_TRY(Check(*host, store));
@@ -132,7 +133,7 @@ Result<> CheckLeases(const Cluster& cluster) {
   std::multimap<DbId, replication::Primary*> primaries;
   for (const Node* host : cluster.hosts()) {
     if (host->host == nullptr || LeasesAreVoid(*host)) continue;
-    for (const auto& [id, replica] : host->host->replicas().all()) {
+    for (const auto& [id, replica] : host->replicas()) {
       if (replica->primary() != nullptr) primaries.emplace(id, replica->primary());
     }
   }

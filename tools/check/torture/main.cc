@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "torture/setup.h"
 #include "torture/sweep.h"
 #include "torture/trial.h"
 
@@ -19,6 +20,9 @@ int main(int argc, char** argv) {
       ->expected(2)
       ->check(CLI::TypeValidator<std::uint64_t>());
   app.add_option("--jobs", jobs, "Seeds to run at once")->check(CLI::PositiveNumber);
+  app.add_option("--shards", torture::Setup::most_shards_in_all,
+                 "In every seed, each start of a host has from one to so many shards")
+      ->check(CLI::Range(1, 16));
   CLI11_PARSE(app, argc, argv);
 
   if (!range.empty()) {

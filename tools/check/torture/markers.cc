@@ -248,9 +248,9 @@ std::vector<std::string> Markers::DeletedBefore(DbId database, Instant time) con
 
 Result<> Markers::CheckHostsClaims() {
   for (Node* host : cluster_.hosts()) {
-    if (host->host == nullptr || !host->host->replicas().listed()) continue;
+    if (host->host == nullptr || !host->listed()) continue;
     std::map<DbId, Instant> claims;
-    for (const auto& [id, replica] : host->host->replicas().all()) {
+    for (const auto& [id, replica] : host->replicas()) {
       Instant& claim = claims.try_emplace(WholeOf(id), Instant::max()).first->second;
       claim = std::min(claim, replica->store().PurgedThrough().value_or(Instant::max()));
     }

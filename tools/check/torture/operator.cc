@@ -118,7 +118,7 @@ Task<Result<>> Operator::RebuildCatalog() {
     if (host->host == nullptr ||
         !cluster_.world().consensus().Get(catalog::layout::NodeKey(host->name())))
       co_return admin::NotYet("{} was out of reach", host->name());
-    for (const auto& [id, replica] : host->host->replicas().all()) {
+    for (const auto& [id, replica] : host->replicas()) {
       if (replica->store().member()) NEAP_CO_TRY(cluster_.Record(id));
     }
   }

@@ -2,6 +2,8 @@
 
 #include <initializer_list>
 
+#include "base/checksum.h"
+
 namespace neap::torture {
 namespace {
 
@@ -60,16 +62,23 @@ Setup Setup::Draw(Random& random) {
   setup.two_folder_share = OneOf(random, {0.0, 0.0, 0.5, 1.0});
   setup.tended = random.Chance(0.5);
   setup.reads_by_lease = random.Chance(0.15);
+  // These take nothing from `random`, so a seed's other choices don't depend on them.
+  setup.shards_seed = Checksum(setup.Describe());
+  setup.most_shards = most_shards_in_all.value_or(1);
   return setup;
+}
+
+std::uint32_t Setup::ShardsAt(const NodeName& host, std::uint64_t start) const {
+  return 1 + (Checksum(host, shards_seed + start) % most_shards);
 }
 
 std::string Setup::Describe() const {
   return fmt::format(
-      "{} hosts with {} KiB and {} cores, {} workers; {} databases of {} families and {} replicas, "
+      "{} hosts with {} KiB, {} cores and up to {} shards, {} workers; {} databases of {} families and {} replicas, "
       "interval {} "
       "s, slices of {} KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for "
       "{} s, {} s apart; format {}",
-      hosts, memory_bytes / kKiB, cores, workers, databases, families, cluster.replicas,
+      hosts, memory_bytes / kKiB, cores, most_shards, workers, databases, families, cluster.replicas,
       ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
       ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
       ToSeconds(fault_gap), NumberOf(first_format));

@@ -21,6 +21,11 @@ inline constexpr Duration kClockError = 48ms;
 struct Setup {
   static Setup Draw(Random& random);
   [[nodiscard]] std::string Describe() const;
+  // Each start of a host has a number of its own.
+  [[nodiscard]] std::uint32_t ShardsAt(const NodeName& host, std::uint64_t start) const;
+
+  // In place of `most_shards`, in every trial of this process.
+  static inline std::optional<std::uint32_t> most_shards_in_all;
 
   std::size_t hosts = 0;
   std::size_t workers = 0;
@@ -35,6 +40,8 @@ struct Setup {
   std::size_t cache_bytes = 0;
   std::size_t piece_bytes = 0;  // Small ones have its files paced and cut as large ones are.
   std::size_t cores = 1;  // With more, its connections keep moving between its loop and desks.
+  std::uint32_t most_shards = 1;
+  std::uint64_t shards_seed = 0;
   bool reads_by_lease = false;  // No clock then stands still.
 
   std::size_t clients = 0;

@@ -104,7 +104,7 @@ Result<> Siege::Check() {
 Result<> Siege::CheckStaysUp() {
   if (plight_.disk == nullptr) return {};
   const Node& host = *plight_.host;
-  const bool serves = host.host != nullptr && host.host->replicas().listed();
+  const bool serves = host.host != nullptr && host.listed();
   if (!serves && runtime_.Now() - began_ <= kLongestOutage) restarting_last_ = runtime_.Now();
   if (host.exits == exits_ || host.folders == 1) return {};
   return Fail(ErrorKind::kUnavailable, "a host exited for one of its two folders\n{}", host.name());

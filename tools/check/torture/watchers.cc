@@ -58,7 +58,8 @@ Task<Result<>> Watchers::WatchOne(const Tenant& tenant) {
 
 std::optional<std::uint64_t> Watchers::ServingEpoch(DbId database) const {
   for (Node* node : cluster_.hosts()) {
-    const auto* primary = node->host ? node->host->replicas().PrimaryOf(database) : nullptr;
+    const replication::Replica* const replica = node->Find(database);
+    const auto* primary = replica != nullptr ? replica->primary() : nullptr;
     if (primary != nullptr && primary->leased() && !LeasesAreVoid(*node)) return primary->epoch();
   }
   return std::nullopt;
