@@ -52,6 +52,7 @@ class Host {
     return shards_.main().tenants().desk_counters();
   }
   [[nodiscard]] const UsageRecorder::Busiest& busiest() const { return usage_.busiest(); }
+  [[nodiscard]] const std::vector<FolderId>& missing_folders() const { return volumes_.missing(); }
   // The main loop's, of which there are none if it has several shards.
   [[nodiscard]] replication::Replicas& replicas() { return replicas_; }
   [[nodiscard]] ShardSet& shards() { return shards_; }

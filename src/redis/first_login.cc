@@ -30,7 +30,8 @@ std::optional<std::string> GuessDatabase(std::string_view input) {
     if (credentials.empty()) continue;
     std::string_view user = credentials.size() > 1 ? credentials.front() : kNoUser;
     const std::string_view password = credentials.back();
-    if (user == kNoUser && password.contains(':')) user = password.substr(0, password.find(':'));
+    const std::size_t colon = password.find(':');
+    if (user == kNoUser && colon != std::string_view::npos) user = password.substr(0, colon);
     return std::string(user.substr(0, user.find('/')));
   }
   return std::nullopt;

@@ -66,7 +66,7 @@ void Add(const DescribeReplicas& message, std::vector<ReplicaReport>& all,
   if (message.ids.empty()) return;
   std::map<DbId, std::size_t> places;
   for (const DbId id : message.ids) places.emplace(id, places.size());
-  std::ranges::stable_sort(all, {}, [&](const ReplicaReport& one) { return places[one.id]; });
+  std::ranges::sort(all, {}, [&](const ReplicaReport& one) { return places[one.id]; });
 }
 
 void Add(const Forecast& /*message*/, Outlook& all, const Outlook& more) {

@@ -244,9 +244,7 @@ Task<> Cluster::TendFolders(Node& node) {
 
 void Cluster::GiveUpLostFolders(Node& node) const {
   if (node.unmounted != nullptr) return;
-  const std::vector<std::string> missing = node.host->Report().missing_folders;
-  for (const std::string& name : missing) {
-    const host::FolderId id = host::ParseFolderId(name).value();
+  for (const host::FolderId id : node.host->missing_folders()) {
     const auto has = [&](sim::Disk* disk) { return IsFolder(*disk, id); };
     // It may be on another host by mistake, and only the nemesis knows if it can be spared.
     const auto holds = [&](Node* host) { return std::ranges::any_of(host->disks(), has); };

@@ -54,6 +54,9 @@ Nemesis::Nemesis(Cluster& cluster)
   if (cluster.setup().cores > 1 && random_.Chance(cluster.setup().fault_share)) {
     repertoire_.push_back(&Nemesis::StickDesk);
   }
+  if (cluster.setup().most_shards > 1 && random_.Chance(0.5)) {
+    repertoire_.push_back(&Nemesis::StickLoop);
+  }
   const Duration sync = random_.Chance(0.3) ? 20ms : 2ms;
   for (Node* host : cluster.hosts()) {
     host->machine.runtime().SetDrift((2 * random_.Fraction() - 1) * kMostDrift);
@@ -266,6 +269,17 @@ void Nemesis::StickDesk(Node& host) {
   stalls_end_ = std::max(stalls_end_, world_.elapsed() + lasts);
   ++faults_;
   spdlog::warn("FAULT a desk of {} is stuck for {:.3f} s", host.name(), ToSeconds(lasts));
+}
+
+// The main one, or one shard's.
+void Nemesis::StickLoop(Node& host) {
+  if (host.host == nullptr || !host.host->replicas().shards().several()) return;
+  const sim::LoopNumber loop = random_.Below(host.host->replicas().shards().count() + 1);
+  const Duration lasts = random_.Between(1ms, random_.Chance(0.5) ? 200ms : 5s);
+  host.machine.runtime().Work(lasts, loop);
+  stalls_end_ = std::max(stalls_end_, world_.elapsed() + lasts);
+  ++faults_;
+  spdlog::warn("FAULT loop {} of {} is stuck for {:.3f} s", loop, host.name(), ToSeconds(lasts));
 }
 
 void Nemesis::GarblePatches(Node&) {

@@ -66,6 +66,7 @@ class Nemesis {
   void Pause(Node& host);
   void Limp(Node& host);
   void StickDesk(Node& host);
+  void StickLoop(Node& host);
   void HarmWorker(Node& host);
   void HarmSpareWorker(Node& host);
   void GarblePatches(Node& host);
