@@ -280,7 +280,7 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
   co_return {};
 }
 
-Task<std::vector<FileRef>> FileFolder::Link(std::vector<FileRef> sources, DbId into,
+Task<std::vector<FileRef>> FileFolder::Link(std::vector<LinkSource> sources, DbId into,
                                             Instant floor) {
   // A second try at a name would fail, and its caller then copy the file.
   while (!linking_.insert(into).second) co_await linked_.Wait();
@@ -289,21 +289,21 @@ Task<std::vector<FileRef>> FileFolder::Link(std::vector<FileRef> sources, DbId i
   co_return co_await outcome.Get();
 }
 
-Task<> FileFolder::LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+Task<> FileFolder::LinkAll(std::vector<LinkSource> sources, DbId into, Instant floor,
                            Promise<std::vector<FileRef>> outcome) {
   std::vector<FileRef> targets(sources.size());
   std::vector<std::size_t> named;
   std::ignore =
       co_await ForEach(sources.size(), kLinksAtOnce, [&](std::size_t i) -> Task<Result<>> {
-        const FileId id = sources[i]->id_;
+        const FileId id = sources[i].id;
         targets[i] = co_await Claim(into, id, floor);
         if (targets[i]->state_ != StoredFile::State::kAbsent) co_return {};
         ++targets[i]->copies_;
-        if (co_await disk_.Link(PathOf(sources[i]->db_, id), PathOf(into, id))) named.push_back(i);
+        if (co_await disk_.Link(PathOf(sources[i].db, id), PathOf(into, id))) named.push_back(i);
         co_return {};
       });
   if (!named.empty() && co_await Sync()) {
-    for (const std::size_t i : named) MarkSound(*targets[i], sources[i]->size_bytes_);
+    for (const std::size_t i : named) MarkSound(*targets[i], sources[i].size_bytes);
   }
   std::erase_if(targets,
                 [](const FileRef& file) { return file->state_ != StoredFile::State::kSound; });

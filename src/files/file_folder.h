@@ -19,6 +19,14 @@
 
 namespace neap::files {
 
+// A sound file in the same data folder, which stays for as long as `keeper` does.
+struct LinkSource {
+  DbId db{};
+  FileId id{};
+  std::uint64_t size_bytes = 0;
+  std::shared_ptr<void> keeper;
+};
+
 class FileFolder {
  public:
   // A file being written, under a name of its own.
@@ -75,7 +83,7 @@ class FileFolder {
   static void Drop(std::shared_ptr<Draft> draft);
 
   // See FileStore::Link.
-  Task<std::vector<FileRef>> Link(std::vector<FileRef> sources, DbId into, Instant floor);
+  Task<std::vector<FileRef>> Link(std::vector<LinkSource> sources, DbId into, Instant floor);
 
   Task<Result<std::shared_ptr<io::File>>> Descriptor(StoredFile& file);
   void Touch(StoredFile& file);
@@ -95,7 +103,7 @@ class FileFolder {
   Task<Result<>> Shield(std::shared_ptr<Draft> draft, Task<Result<>> work);
   Task<Result<>> CreateDraft(Draft& draft);
   Task<Result<>> NameDraft(Draft& draft, std::uint64_t size_bytes);
-  Task<> LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+  Task<> LinkAll(std::vector<LinkSource> sources, DbId into, Instant floor,
                  Promise<std::vector<FileRef>> outcome);
   Task<Result<>> Sync();
   Task<> TellDamage(DbId db, FileId id);

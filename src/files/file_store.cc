@@ -142,14 +142,8 @@ Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply
   co_return file;
 }
 
-Task<std::vector<FileRef>> FileStore::Link(DbId from, std::vector<FileInfo> files, DbId into,
-                                           Instant floor) {
-  std::vector<FileRef> sources;
-  for (const FileInfo& info : files) {
-    FileRef source = Find(from, info.id);
-    if (source && source->size_bytes() == info.size_bytes) sources.push_back(std::move(source));
-  }
-  if (sources.empty()) co_return sources;
+Task<std::vector<FileRef>> FileStore::Link(std::vector<LinkSource> sources, DbId into, Instant floor) {
+  if (sources.empty()) co_return {};
   co_return co_await folder_.Link(std::move(sources), into, floor);
 }
 

@@ -70,9 +70,9 @@ class FileStore {
   // The same, perhaps from another database, or over a channel that outlives the call.
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
-  // Gives `into` durable names of its own for those of the files that `from` has sound copies of,
-  // as far as the disk allows. Returns them. Each name is removed by itself.
-  Task<std::vector<FileRef>> Link(DbId from, std::vector<FileInfo> files, DbId into, Instant floor);
+  // Gives `into` durable names of its own for these files, as far as the disk allows. Returns them.
+  // Each name is removed by itself.
+  Task<std::vector<FileRef>> Link(std::vector<LinkSource> sources, DbId into, Instant floor);
   // For a file that no peer has a sound copy of. Returns this host's copy, which may still be
   // damaged, or null if it has none. With Mending::kWhole it rests between tries.
   Task<Result<FileRef>> Mend(DbId db, FileInfo info, std::vector<Address> peers, Mending mending,

@@ -49,6 +49,7 @@ class Shards {
   [[nodiscard]] std::uint32_t Of(DbId id) const { return ShardOf(id, count()); }
   [[nodiscard]] bool on_main() const { return own() == main(); }
   // If there are several.
+  [[nodiscard]] const Member& member(std::uint32_t index) const { return members_[index]; }
   [[nodiscard]] io::Loop& loop(std::uint32_t index) const { return *members_[index].loop; }
 
   // `work` returns a value or a task. Cancelling the caller cancels that.

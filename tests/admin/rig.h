@@ -17,7 +17,7 @@ class Rig : public host::Cluster {
   static constexpr std::size_t kHosts = 5;
   static constexpr std::size_t kKeys = 200;
 
-  explicit Rig(std::uint64_t seed = 1) : host::Cluster(kHosts, seed) { Reconnect(); }
+  explicit Rig(std::uint64_t seed = 1, std::uint32_t shards = DefaultShards()) : host::Cluster(kHosts, seed, shards) { Reconnect(); }
 
   [[nodiscard]] sim::Machine& desk() { return desk_; }
   [[nodiscard]] admin::Cluster& admin() { return *admin_; }

@@ -25,7 +25,7 @@ constexpr Duration kCedeLimit = 1min;
 constexpr double kCopyBytesPerSecond = 128 * kMiB;
 
 // For a folder that takes no links, or that is not the parent's.
-Task<Result<files::FileRef>> CopyLocally(files::FileStore& from, DbId parent, FileInfo file,
+Task<Result<files::FileRef>> CopyLocally(const Parent& parent, FileInfo file,
                                          files::FileStore& into, DbId child, Instant floor) {
   Rare<"host: a child copied a file that it could not link">();
   const files::ErrandRef errand = into.errands().Begin(
@@ -35,11 +35,18 @@ Task<Result<files::FileRef>> CopyLocally(files::FileStore& from, DbId parent, Fi
        .db = child,
        .priority = files::Priority::kCopy});
   NEAP_CO_TRY(co_await errand->Reserve());
-  const auto read = [&from](files::ReadChunk request, Duration) {
-    return from.ServeChunk(request);
-  };
-  const files::Supply supply{parent, {"its parent"}, read};
+  const auto read = [&parent](files::ReadChunk request, Duration) { return parent.Read(request); };
+  const files::Supply supply{parent.id(), {"its parent"}, read};
   co_return co_await into.FetchFrom(child, file, supply, floor, errand);
+}
+
+Task<std::vector<files::FileRef>> Link(std::vector<Parent::Kept> kept, replication::Context& into,
+                                       DbId child, Instant floor) {
+  std::vector<files::LinkSource> sources;
+  for (Parent::Kept& file : kept) {
+    if (file.folder == into.folder) sources.push_back(std::move(file.source));
+  }
+  return into.files.Link(std::move(sources), child, floor);
 }
 
 // A silent channel hides that its host has restarted.
@@ -101,12 +108,14 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
 
   // The replica owns this task, which must not keep it alive in turn.
   NEAP_CO_TRY(replicas_.Require(child.id));
-  files::FileStore& store = replicas_.Find(child.id)->context().files;
+  replication::Context& folder = replicas_.Find(child.id)->context();
   const std::vector<FileInfo> needed = Files(image.manifest);
-  std::vector<files::FileRef> files = co_await store.Link(
-      parent.id, needed, child.id, PurgedThrough(image.manifest).value_or(Instant{}));
+  const Parent here(replicas_, parent.id);
+  std::vector<Parent::Kept> kept = co_await here.Keep(needed);
+  std::vector<files::FileRef> files = co_await Link(
+      std::move(kept), folder, child.id, PurgedThrough(image.manifest).value_or(Instant{}));
   if (files.size() < needed.size()) {
-    NEAP_CO_LET(files, co_await CopyFiles(runtime, store, *channel, image.manifest, parent.id,
+    NEAP_CO_LET(files, co_await CopyFiles(runtime, folder.files, *channel, image.manifest, parent.id,
                                           child.id, Duration::zero()));
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
@@ -135,15 +144,13 @@ Task<Result<rpc::Done>> Splits::Prepare(DbId child) {
        co_await io::Sleep(runtime, kLook)) {
     const Replica* const replica = ChildAtHand(child);
     if (replica == nullptr) continue;
-    // Only a file's own shard can keep it while it is linked. So this child copies, once it leads.
-    if (!replicas_.shards().Owns(ParentOf(replica->record()).value_or(child))) {
-      Rare<"host: a child and its parent were on different shards">();
-      if (replica->store().stored_version() > 0) co_return rpc::Done{};
-    }
-    if (ParentAtHand(child) == nullptr) continue;
+    const Parent parent(replicas_, ParentOf(replica->record()).value_or(child));
+    const auto known = preparations_.find(child);
+    const auto edits = known != preparations_.end() ? known->second.edits : std::nullopt;
+    if (!co_await parent.Look(edits) || ChildAtHand(child) == nullptr) continue;
     const auto [entry, added] = preparations_.try_emplace(child);
     entry->second.until = runtime.Now() + kStayPrepared;
-    if (added) scope_.Spawn(KeepPrepared(child));
+    if (added) scope_.Spawn(KeepPrepared(child, parent));
     if (!entry->second.edits) continue;
     // If the catalog is lost once the parent has ceded, a rebuild must find the child.
     if (replicas_.Find(child)->store().stored_version() > 0) co_return rpc::Done{};
@@ -160,58 +167,44 @@ const Replica* Splits::ChildAtHand(DbId child) const {
   return replica;
 }
 
-Replica* Splits::ParentAtHand(DbId child) const {
-  const Replica* const replica = ChildAtHand(child);
-  if (replica == nullptr) return nullptr;
-  Replica* const parent = replicas_.Find(ParentOf(replica->record()).value_or(child));
-  const bool fit = parent != nullptr &&
-                   (parent->primary() != nullptr || parent->following() != nullptr) &&
-                   parent->store().standing() == replication::Standing::kCurrent;
-  return fit ? parent : nullptr;
-}
-
-Task<> Splits::KeepPrepared(DbId child) {
+Task<> Splits::KeepPrepared(DbId child, Parent parent) {
   Preparation& preparation = preparations_.at(child);
-  while (context_.runtime.Now() < preparation.until && ParentAtHand(child) != nullptr) {
-    if (!co_await FollowParent(child, preparation))
+  while (context_.runtime.Now() < preparation.until) {
+    std::optional<Parent::Moment> moment = co_await parent.Look(preparation.edits);
+    const Replica* const replica = ChildAtHand(child);
+    if (!moment || replica == nullptr) break;
+    if (preparation.edits == moment->edits ||
+        !co_await FollowParent(replica->context(), child, parent, *moment, preparation))
       co_await io::Sleep(context_.runtime, replication::kTick / 2);
   }
   preparations_.erase(child);
 }
 
-Task<bool> Splits::FollowParent(DbId child, Preparation& preparation) {
-  const Replica& parent = *ParentAtHand(child);
-  const engine::Manifest& manifest = parent.store().history().manifest();
-  const std::uint64_t edits = manifest.edits;
-  if (preparation.edits == edits) co_return false;
-  const DbId parent_id = parent.store().id();
-  const Instant floor = PurgedThrough(manifest).value_or(Instant{});
-  files::FileStore& from = parent.context().files;
-  files::FileStore& into = replicas_.Find(child)->context().files;
-
-  std::map<FileId, Preparation::Names> kept;
+Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const Parent& parent,
+                                const Parent::Moment& moment, Preparation& preparation) {
+  std::map<FileId, Preparation::Names> named;
   std::vector<FileInfo> missing;
-  for (const FileInfo& file : Files(manifest)) {
-    Preparation::Names& names = kept[file.id] = std::move(preparation.files[file.id]);
-    if (names.childs) continue;
-    names.parents = from.Find(parent_id, file.id);
-    missing.push_back(file);
+  for (const FileInfo& file : moment.files) {
+    const Preparation::Names& names = named[file.id] = std::move(preparation.files[file.id]);
+    if (!names.childs) missing.push_back(file);
   }
-  preparation.files = std::move(kept);
+  preparation.files = std::move(named);
 
-  for (files::FileRef& file : co_await into.Link(parent_id, missing, child, floor))
+  std::vector<Parent::Kept> kept = co_await parent.Keep(missing);
+  for (const Parent::Kept& file : kept) preparation.files[file.source.id].parents = file.source.keeper;
+  for (files::FileRef& file : co_await Link(std::move(kept), folder, child, moment.floor))
     preparation.files[file->id()].childs = file;
   std::erase_if(missing,
                 [&](const FileInfo& file) { return preparation.files[file.id].childs != nullptr; });
   // It looks again after each batch, so that no file is kept long after the parent has dropped it.
   for (const Uptime until = context_.runtime.Now() + kPrepareLimit;
        const FileInfo& file : missing) {
-    Result<files::FileRef> copy = co_await CopyLocally(from, parent_id, file, into, child, floor);
+    Result<files::FileRef> copy = co_await CopyLocally(parent, file, folder.files, child, moment.floor);
     if (!copy) co_return false;
     preparation.files[file.id].childs = *std::move(copy);
     if (context_.runtime.Now() > until) co_return true;
   }
-  preparation.edits = edits;
+  preparation.edits = moment.edits;
   co_return false;
 }
 

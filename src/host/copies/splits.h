@@ -9,6 +9,7 @@
 
 #include "host/api.h"
 #include "host/copies/loans.h"
+#include "host/copies/parent.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -54,7 +55,7 @@ class Splits {
   struct Preparation {
     // The parent's name stays as long as the child's, so that the parent answers for the bytes.
     struct Names {
-      files::FileRef parents;
+      std::shared_ptr<void> parents;
       files::FileRef childs;
     };
 
@@ -67,11 +68,10 @@ class Splits {
   Task<Result<rpc::Done>> Prepare(DbId child);
   // Null unless it is splitting off, and can take part.
   [[nodiscard]] const replication::Replica* ChildAtHand(DbId child) const;
-  // Null unless the child still needs it, and it is fit to take files from.
-  [[nodiscard]] replication::Replica* ParentAtHand(DbId child) const;
-  Task<> KeepPrepared(DbId child);
+  Task<> KeepPrepared(DbId child, Parent parent);
   // Returns whether to go on at once.
-  Task<bool> FollowParent(DbId child, Preparation& preparation);
+  Task<bool> FollowParent(replication::Context& folder, DbId child, const Parent& parent,
+                          const Parent::Moment& moment, Preparation& preparation);
   Task<Result<Image>> Cede(rpc::Channel& channel, CedeSlots request);
   Task<> CorrectMap(catalog::Database child);
 
