@@ -102,7 +102,7 @@ struct Commons {
   // If there are several shards: the partitions whose records on any of them name this host as
   // their primary.
   std::set<DbId> partitions_led;
-  // For children that split off on other shards: see host/copies/parent.h. By shard and number.
+  // For children that split off on other shards: see replication/parent.h. By shard and number.
   std::map<std::pair<std::uint32_t, std::uint64_t>, files::FileRef> kept_files;
   std::uint64_t files_kept_elsewhere = 0;  // Ever.
   // The catalog has been told of any data folder that the host had, and no longer finds.

@@ -10,6 +10,7 @@
 #include "io/patience.h"
 #include "purge/places.h"
 #include "replication/followers.h"
+#include "replication/parent.h"
 #include "replication/timing.h"
 #include "schedule/measures.h"
 #include "table/mending.h"
@@ -252,8 +253,10 @@ Task<> Holdings::LinkFromParent(DbId parent) {
   std::vector<FileInfo> wanted;
   wanted.reserve(absent_.size());
   for (const FileId id : absent_) wanted.push_back(needed_.at(id).info);
+  const Parent here(context_.commons, parent);
+  std::vector<Parent::Kept> kept = co_await here.Keep(std::move(wanted));
   std::vector<files::FileRef> linked =
-      co_await context_.files.Link(parent, std::move(wanted), record_.id, Instant{});
+      co_await Parent::Link(std::move(kept), context_, record_.id, Instant{});
   for (const files::FileRef& file : linked) {
     if (absent(file->id())) Adopt(needed_.at(file->id()), file);
   }

@@ -15,6 +15,7 @@ namespace neap::host {
 namespace {
 
 using catalog::Database;
+using replication::Parent;
 using replication::Replica;
 
 constexpr Duration kLook = 5ms;
@@ -38,15 +39,6 @@ Task<Result<files::FileRef>> CopyLocally(const Parent& parent, FileInfo file,
   const auto read = [&parent](files::ReadChunk request, Duration) { return parent.Read(request); };
   const files::Supply supply{parent.id(), {"its parent"}, read};
   co_return co_await into.FetchFrom(child, file, supply, floor, errand);
-}
-
-Task<std::vector<files::FileRef>> Link(std::vector<Parent::Kept> kept, replication::Context& into,
-                                       DbId child, Instant floor) {
-  std::vector<files::LinkSource> sources;
-  for (Parent::Kept& file : kept) {
-    if (file.folder == into.folder) sources.push_back(std::move(file.source));
-  }
-  return into.files.Link(std::move(sources), child, floor);
 }
 
 // A silent channel hides that its host has restarted.
@@ -110,9 +102,9 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
   NEAP_CO_TRY(replicas_.Require(child.id));
   replication::Context& folder = replicas_.Find(child.id)->context();
   const std::vector<FileInfo> needed = Files(image.manifest);
-  const Parent here(replicas_, parent.id);
+  const Parent here(context_.commons, parent.id);
   std::vector<Parent::Kept> kept = co_await here.Keep(needed);
-  std::vector<files::FileRef> files = co_await Link(
+  std::vector<files::FileRef> files = co_await Parent::Link(
       std::move(kept), folder, child.id, PurgedThrough(image.manifest).value_or(Instant{}));
   if (files.size() < needed.size()) {
     NEAP_CO_LET(files, co_await CopyFiles(runtime, folder.files, *channel, image.manifest, parent.id,
@@ -144,7 +136,7 @@ Task<Result<rpc::Done>> Splits::Prepare(DbId child) {
        co_await io::Sleep(runtime, kLook)) {
     const Replica* const replica = ChildAtHand(child);
     if (replica == nullptr) continue;
-    const Parent parent(replicas_, ParentOf(replica->record()).value_or(child));
+    const Parent parent(context_.commons, ParentOf(replica->record()).value_or(child));
     const auto known = preparations_.find(child);
     const auto edits = known != preparations_.end() ? known->second.edits : std::nullopt;
     if (!co_await parent.Look(edits) || ChildAtHand(child) == nullptr) continue;
@@ -192,7 +184,7 @@ Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const 
 
   std::vector<Parent::Kept> kept = co_await parent.Keep(missing);
   for (const Parent::Kept& file : kept) preparation.files[file.source.id].parents = file.source.keeper;
-  for (files::FileRef& file : co_await Link(std::move(kept), folder, child, moment.floor))
+  for (files::FileRef& file : co_await Parent::Link(std::move(kept), folder, child, moment.floor))
     preparation.files[file->id()].childs = file;
   std::erase_if(missing,
                 [&](const FileInfo& file) { return preparation.files[file.id].childs != nullptr; });

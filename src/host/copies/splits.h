@@ -9,7 +9,7 @@
 
 #include "host/api.h"
 #include "host/copies/loans.h"
-#include "host/copies/parent.h"
+#include "replication/parent.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -52,6 +52,7 @@ class Splits {
   Task<Result<replication::Seed>> Seed(catalog::Database child);
 
  private:
+  using Parent = replication::Parent;
   struct Preparation {
     // The parent's name stays as long as the child's, so that the parent answers for the bytes.
     struct Names {

@@ -1,4 +1,4 @@
-// host/copies/parent.h: a child's view of this host's replica of the partition that it splits off.
+// replication/parent.h: a child's view of this host's replica of the partition that it splits off.
 //
 // That may be on another shard. A file belongs to its shard, which keeps it while it is linked.
 #pragma once
@@ -6,9 +6,9 @@
 #include <optional>
 #include <vector>
 
-#include "replication/replicas.h"
+#include "replication/context.h"
 
-namespace neap::host {
+namespace neap::replication {
 
 class Parent {
  public:
@@ -22,23 +22,26 @@ class Parent {
     std::uint32_t folder = 0;
   };
 
-  Parent(replication::Replicas& replicas, DbId id) : replicas_(replicas), id_(id) {}
+  Parent(Commons& commons, DbId id) : commons_(commons), id_(id) {}
 
   [[nodiscard]] DbId id() const { return id_; }
   // Absent unless it is fit to take files from. It lists none if it still has `known_edits`.
   Task<std::optional<Moment>> Look(std::optional<std::uint64_t> known_edits) const;
   // Those of the files that it has sound copies of.
   Task<std::vector<Kept>> Keep(std::vector<FileInfo> files) const;
+  // See FileStore::Link. It leaves out those that lie in another folder.
+  static Task<std::vector<files::FileRef>> Link(std::vector<Kept> kept, Context& into, DbId child,
+                                                Instant floor);
   Task<Result<Bytes>> Read(files::ReadChunk request) const;
 
  private:
   template <class Work>
   auto Ask(Work work) const {
-    return replicas_.shards().Ask(replicas_.shards().Of(id_), std::move(work));
+    return commons_.shards.Ask(commons_.shards.Of(id_), std::move(work));
   }
 
-  replication::Replicas& replicas_;
+  Commons& commons_;
   const DbId id_;
 };
 
-}  // namespace neap::host
+}  // namespace neap::replication

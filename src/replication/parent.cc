@@ -1,18 +1,17 @@
-#include "host/copies/parent.h"
+#include "replication/parent.h"
 
 #include "base/rare.h"
+#include "replication/replicas.h"
 
-namespace neap::host {
+namespace neap::replication {
 namespace {
 
-using replication::Replica;
-using replication::Replicas;
 using Ticket = std::pair<std::uint32_t, std::uint64_t>;
 
 // Has another shard let go of a file when it is destroyed. It may outlast the shards.
 class Keeper {
  public:
-  Keeper(const replication::Shards& shards, std::uint32_t owner, Ticket ticket)
+  Keeper(const Shards& shards, std::uint32_t owner, Ticket ticket)
       : here_(shards.loop(shards.own())), owner_(shards.member(owner)), ticket_(ticket) {}
   Keeper(const Keeper&) = delete;
   Keeper& operator=(const Keeper&) = delete;
@@ -24,7 +23,7 @@ class Keeper {
 
  private:
   io::Loop& here_;
-  const replication::Shards::Member owner_;
+  const Shards::Member owner_;
   const Ticket ticket_;
 };
 
@@ -40,7 +39,7 @@ Task<std::optional<Parent::Moment>> Parent::Look(std::optional<std::uint64_t> kn
   return Ask([id = id_, known_edits](Replicas& shard) -> std::optional<Moment> {
     const Replica* const parent = shard.Find(id);
     if (parent == nullptr || (parent->primary() == nullptr && parent->following() == nullptr) ||
-        parent->store().standing() != replication::Standing::kCurrent) {
+        parent->store().standing() != Standing::kCurrent) {
       return std::nullopt;
     }
     const engine::Manifest& manifest = parent->store().history().manifest();
@@ -50,10 +49,10 @@ Task<std::optional<Parent::Moment>> Parent::Look(std::optional<std::uint64_t> kn
 }
 
 Task<std::vector<Parent::Kept>> Parent::Keep(std::vector<FileInfo> files) const {
-  const replication::Shards& shards = replicas_.shards();
+  const Shards& shards = commons_.shards;
   std::vector<Kept> kept;
   if (shards.Owns(id_)) {
-    const Replica* const parent = replicas_.Find(id_);
+    const Replica* const parent = shards.member(shards.own()).replicas->Find(id_);
     for (const FileInfo& info : files) {
       if (files::FileRef file = FindSound(parent, info))
         kept.push_back({{id_, info.id, info.size_bytes, std::move(file)}, parent->context().folder});
@@ -61,9 +60,9 @@ Task<std::vector<Parent::Kept>> Parent::Keep(std::vector<FileInfo> files) const 
     co_return kept;
   }
 
-  Rare<"host: a child and its parent were on different shards">();
+  Rare<"replication: a child and its parent were on different shards">();
   // The keepers come first, so that nothing stays kept if this is cancelled.
-  std::uint64_t& count = replicas_.context().commons.files_kept_elsewhere;
+  std::uint64_t& count = commons_.files_kept_elsewhere;
   const Ticket first{shards.own(), count};
   for (const FileInfo& info : files) {
     auto keeper = std::make_shared<Keeper>(shards, shards.Of(id_), Ticket{shards.own(), count++});
@@ -88,6 +87,15 @@ Task<std::vector<Parent::Kept>> Parent::Keep(std::vector<FileInfo> files) const 
   co_return found;
 }
 
+Task<std::vector<files::FileRef>> Parent::Link(std::vector<Kept> kept, Context& into,
+                                       DbId child, Instant floor) {
+  std::vector<files::LinkSource> sources;
+  for (Kept& file : kept) {
+    if (file.folder == into.folder) sources.push_back(std::move(file.source));
+  }
+  return into.files.Link(std::move(sources), child, floor);
+}
+
 Task<Result<Bytes>> Parent::Read(files::ReadChunk request) const {
   return Ask([request](Replicas& shard) {
     const Replica* const parent = shard.Find(request.db);
@@ -95,4 +103,4 @@ Task<Result<Bytes>> Parent::Read(files::ReadChunk request) const {
   });
 }
 
-}  // namespace neap::host
+}  // namespace neap::replication
