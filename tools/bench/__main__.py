@@ -36,6 +36,7 @@ from .partitions import PARTITION_CASES
 from .peak_faults import PEAK_FAULT_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
+from .shards import SHARD_CASES
 from .shared_log import LOG_CASES
 from .wide import wide
 from .width_operators import OPERATOR_CASES
@@ -58,6 +59,7 @@ CASES: dict[str, Case] = {
     "wide": wide,
     "archive": archive,
     **MIXED_CASES,
+    **SHARD_CASES,
     **COLD_CASES,
     **CORE_CASES,
     **CONFIRMING_CASES,
@@ -84,7 +86,7 @@ CASES: dict[str, Case] = {
 
 GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*PEAK_FAULT_CASES],
           "mixed": [*MIXED_CASES], "cold": [*COLD_CASES], "pace": [*COPY_CASES],
-          "partitions": [*PARTITION_CASES],
+          "partitions": [*PARTITION_CASES], "shards": [*SHARD_CASES],
           "ingest": [*INGEST_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
