@@ -48,6 +48,9 @@ class MemoryBudget {
 
   explicit MemoryBudget(Limits limits) : limits_(limits) {}
 
+  // It counts from the next write on.
+  void set_host_bytes(std::size_t bytes) { limits_.host_bytes = bytes; }
+
   [[nodiscard]] const Limits& limits() const { return limits_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 

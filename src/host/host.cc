@@ -13,6 +13,7 @@
 #include "host/finding/leaps.h"
 #include "host/old_only_replicas.h"
 #include "host/reports/figures.h"
+#include "host/reports/sums.h"
 #include "host/reports/usage_archive.h"
 #include "host/shards/through_main.h"
 
@@ -189,6 +190,13 @@ ClusterReport Host::RecallCluster() const {
   if (std::ranges::count(report.nodes, options_.self.name, &catalog::Node::name) == 0)
     report.nodes.push_back(options_.self);
   return report;
+}
+
+Task<redis::DeskCounters> Host::CountDesks() {
+  redis::DeskCounters all;
+  const auto count = [](Shard& shard) { return shard.tenants().desk_counters(); };
+  for (const redis::DeskCounters& some : co_await shards_.AskAll(count)) AddTo(all, some);
+  co_return all;
 }
 
 Task<HostReport> Host::Report() {

@@ -48,9 +48,7 @@ class Host {
   Task<HostReport> Report();
   // See Replicas::Accounted.
   [[nodiscard]] bool Accounted() { return shards_.Accounted(); }
-  [[nodiscard]] redis::DeskCounters desk_counters() {
-    return shards_.main().tenants().desk_counters();
-  }
+  Task<redis::DeskCounters> CountDesks();
   [[nodiscard]] const UsageRecorder::Busiest& busiest() const { return usage_.busiest(); }
   [[nodiscard]] const std::vector<FolderId>& missing_folders() const { return volumes_.missing(); }
   // The main loop's, of which there are none if it has several shards.

@@ -94,14 +94,16 @@ Server::Server(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, 
 Server::~Server() = default;
 
 Result<> Server::Listen(io::Network& network, const Address& address) {
-  set_address(address);
-  lobby_->commons.desks.Start(network);
+  Prepare(network, address);
   const auto admit = [this](std::unique_ptr<io::Stream> stream) { Admit(std::move(stream), {}); };
   NEAP_LET(listener_, network.Listen(address, io::Audience::kTenants, admit));
   return {};
 }
 
-void Server::set_address(const Address& address) { lobby_->commons.address = address; }
+void Server::Prepare(io::Network& network, const Address& address) {
+  lobby_->commons.address = address;
+  lobby_->commons.desks.Start(network);
+}
 
 void Server::Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {
   lobby_->Admit(std::move(stream), input);

@@ -57,7 +57,7 @@ class Server {
 
   Result<> Listen(io::Network& network, const Address& address);
   // In place of listening, for a server whose connections are accepted elsewhere.
-  void set_address(const Address& address);
+  void Prepare(io::Network& network, const Address& address);
   // `input` has been received already. Not to be called from a task.
   void Admit(std::unique_ptr<io::Stream> stream, std::string_view input);
 

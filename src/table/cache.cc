@@ -128,6 +128,12 @@ void Cache::SetCharged(std::size_t bytes) {
   budget_bytes_ = whole_budget_bytes_ - std::min(bytes, whole_budget_bytes_ / 8 * 7);
 }
 
+void Cache::SetBudget(std::size_t budget_bytes) {
+  whole_budget_bytes_ = budget_bytes;
+  SetCharged(charged_bytes_);
+  for (const Slot none; size_bytes_ > budget_bytes_;) EvictSome(none);
+}
+
 void Cache::EvictSome(const Slot& filling) {
   if (!dead_.empty()) return FreeOneDead();
   const bool due =

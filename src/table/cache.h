@@ -117,6 +117,9 @@ class Cache {
   Cache& operator=(const Cache&) = delete;
   ~Cache();
 
+  // It evicts at once what no longer fits.
+  void SetBudget(std::size_t budget_bytes);
+
   // The Page that was put in `slot`, or null.
   template <class Page>
   [[nodiscard]] std::shared_ptr<const Page> Get(Slot& slot) {
@@ -150,6 +153,8 @@ class Cache {
   [[nodiscard]] std::uint64_t wanted_bytes() const;
 
   [[nodiscard]] std::size_t size_bytes() const { return size_bytes_; }
+  [[nodiscard]] std::size_t whole_budget_bytes() const { return whole_budget_bytes_; }
+  [[nodiscard]] std::size_t charged_bytes() const { return charged_bytes_; }
   // For its runs' work that would hold up the loop. May be null.
   [[nodiscard]] io::Runtime* runtime() const { return runtime_; }
 

@@ -36,6 +36,9 @@ class Cluster {
     Host& its = *hosts_[host];
     return its.shards().Peek(its.replicas().shards().Of(db)).replicas();
   }
+  [[nodiscard]] redis::DeskCounters desks(std::size_t host) {
+    return hosts_[host]->shards().Peek(0).tenants().desk_counters();
+  }
   [[nodiscard]] HostReport Report(std::size_t host);
   [[nodiscard]] catalog::Database Record();
   [[nodiscard]] std::vector<NodeName> InSync();

@@ -97,7 +97,7 @@ TEST_F(ColdReads, ADeskReadsTheDiskItself) {
   OpenDesks();
   ReadScattered(200);
   world.RunFor(100ms);
-  EXPECT_GT(cluster.host(0).desk_counters().commands, 180);
+  EXPECT_GT(cluster.desks(0).commands, 180);
 }
 
 TEST_F(ColdReads, AWriteThatComesWhileADeskReadsIsSeen) {

@@ -36,10 +36,10 @@ class GlanceTest : public testing::Test {
   // How many of the reads a desk answered.
   std::uint64_t Glances(const std::function<void()>& reads) {
     world.RunFor(100ms);
-    const std::uint64_t before = cluster.host(0).desk_counters().commands;
+    const std::uint64_t before = cluster.desks(0).commands;
     reads();
     world.RunFor(100ms);
-    return cluster.host(0).desk_counters().commands - before;
+    return cluster.desks(0).commands - before;
   }
   void ReadUntilGlanced(std::string_view key) {
     for (int tries = 0; Glances([&] { Read(key); }) == 0; ++tries) ASSERT_LT(tries, 10);

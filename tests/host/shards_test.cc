@@ -4,6 +4,7 @@
 #include "catalog/layout.h"
 #include "catalog/password.h"
 #include "control/messages.h"
+#include "host/shards/memory_parts.h"
 #include "redis/client.h"
 #include "redis/first_login.h"
 #include "tests/host/sharded.h"
@@ -48,6 +49,24 @@ TEST(Stretch, ShardsDivideTheIdsAmongThem) {
   }
 }
 
+TEST(MemoryParts, TheyFollowDemandAndNeverPassTheTotal) {
+  MemoryParts parts(kGiB, 4);
+  const auto settle = [&](const std::vector<std::size_t>& wanted) {
+    std::vector<std::size_t> mib(4);
+    for (int step = 0; step < 100; ++step) {
+      const std::size_t before = parts.of(0);
+      parts.Review(wanted);
+      EXPECT_GE(parts.of(0) + (16 * kMiB), before);
+      EXPECT_LE(parts.of(0) + parts.of(1) + parts.of(2) + parts.of(3), kGiB);
+    }
+    for (std::size_t shard = 0; shard < 4; ++shard) mib[shard] = parts.of(shard) / kMiB;
+    return mib;
+  };
+  EXPECT_THAT(settle({9 * kGiB, 0, 0, 0}), ElementsAre(832, 64, 64, 64));
+  EXPECT_THAT(settle({9 * kGiB, 2 * kGiB, 100 * kMiB, 0}), ElementsAre(430, 430, 100, 64));
+  EXPECT_THAT(settle({0, 0, 0, 0}), ElementsAre(256, 256, 256, 256));
+}
+
 TEST(FirstLogin, ItIsFoundInEachFormThatClientsSend) {
   using redis::GuessDatabase;
   EXPECT_EQ(GuessDatabase("*3\r\n$4\r\nAUTH\r\n$4\r\nacme\r\n$1\r\nx\r\n"), "acme");
@@ -71,6 +90,18 @@ TEST_F(Shards, EachDatabaseAndItsConnectionsAreOnItsOwnShard) {
   EXPECT_EQ(report.primaries, 2);
   EXPECT_EQ(report.folders.at(0).replicas, 2);
   EXPECT_EQ(report.tenants.accepted_connections, 5);
+}
+
+TEST_F(Shards, ALoneBusyShardGetsMostOfTheCache) {
+  cluster.Use("zeta");
+  cluster.Fill(0, 1000, "value");
+  world.RunFor(Cluster::kInterval);
+  for (int pass = 0; pass < 3; ++pass) {
+    cluster.ExpectFilled(0, 1000, "value");
+    world.RunFor(1s);
+  }
+  EXPECT_GT(cluster.Report(0).cache_bytes, cluster.OptionsOf(0).cache_bytes / 2);
+  EXPECT_LE(cluster.Report(0).cache_bytes, cluster.OptionsOf(0).cache_bytes);
 }
 
 TEST_F(Shards, AnyStartMayHaveAnotherNumber) {

@@ -160,7 +160,8 @@ class HostService final : public Service {
     co_await ProbeCatalog();
     const host::Census census = co_await host::TakeCensus(host_.replicas());
     const host::HostReport report = co_await host_.Report();
-    co_return HostMetrics(report, census, host_.desk_counters(), host_.busiest(),
+    const redis::DeskCounters desks = co_await host_.CountDesks();
+    co_return HostMetrics(report, census, desks, host_.busiest(),
                           host_.replicas().context().directory.settings(), catalog_reachable_);
   }
 

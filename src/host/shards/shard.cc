@@ -37,7 +37,7 @@ constexpr int kCommitsPerHandOver = 10;
 // By then every host that forwards to this one has heard that it is leaving.
 constexpr Duration kLeastNotice = (replication::kTicksPerPing + 1) * replication::kTick;
 
-// Each shard has an equal part of the host's memory and descriptors.
+// Each shard has an equal part of the host's descriptors, and at first of its memory.
 std::size_t PartOf(const Shard::Parts& parts, std::size_t total) {
   return std::max<std::size_t>(total / parts.stretch.value_or(Stretch{}).count, 1);
 }
@@ -55,8 +55,8 @@ files::FileStore::Options FileOptions(const Shard::Parts& parts) {
 }
 
 engine::MemoryBudget::Limits MemoryLimits(const Shard::Parts& parts) {
-  const std::size_t bytes = MemoryForEach(parts);
-  return {bytes, std::min(bytes / 4, kLargestFlushBytes)};
+  const std::size_t hosts_bytes = parts.options.memory_bytes / parts.folders.size();
+  return {MemoryForEach(parts), std::min(hosts_bytes / 4, kLargestFlushBytes)};
 }
 
 replication::Replicas::Limits ReplicasLimits(const Shard::Parts& parts) {
@@ -74,10 +74,11 @@ std::size_t RequestBytes(const Shard::Parts& parts) {
 }
 
 // The loop is busy while it has their reads confirmed, and a desk that it displaced during a visit
-// would hold up all the others.
-std::size_t MostDesks(const Options& options) {
+// would hold up all the others. Each of several shards may use the cores that none of them has.
+std::size_t MostDesks(const Options& options, std::size_t shards) {
   if (options.cores <= 1) return 0;
-  return options.reads_by_lease || options.restless ? options.cores : options.cores - 1;
+  if (options.restless || (options.reads_by_lease && shards == 1)) return options.cores;
+  return options.cores - std::min(options.cores, shards);
 }
 
 redis::Server::Options TenantsOptions(const Shard::Parts& parts) {
@@ -88,8 +89,8 @@ redis::Server::Options TenantsOptions(const Shard::Parts& parts) {
                              static_cast<std::uint64_t>(stretch.first());
   // The usher has a part of the descriptors too.
   return {.descriptors = parts.stretch ? descriptors / (stretch.count + 1) : descriptors,
-          .max_desks = parts.stretch ? 0 : MostDesks(options),
-          .restless = options.restless && !parts.stretch,
+          .max_desks = MostDesks(options, stretch.count),
+          .restless = options.restless,
           // So many bits are exact in any client's numbers.
           .ids_after = Checksum(options.self.name, seed) >> 12};
 }
@@ -153,9 +154,7 @@ Shard::Shard(Parts parts)
       archivist_(replicas_, {std::move(parts.open_store), ImageOf,
                              [this] { return Consulted(common_time_); }}),
       importers_(std::make_unique<feed::Importers>(replicas_, shares_)),
-      tenants_(std::in_place, runtime_, router_, shares_, TenantsOptions(parts)) {
-  tenants_->set_address(options_.self.client);
-}
+      tenants_(std::in_place, runtime_, router_, shares_, TenantsOptions(parts)) {}
 
 Shard::~Shard() { Close(); }
 
@@ -194,6 +193,8 @@ void Shard::Join(std::vector<replication::Shards::Member> members, std::vector<S
 void Shard::Start() {
   const bool has_databases = !replicas_.shards().stretch().empty();
   if (has_databases) scope_.Spawn(RecordMissedDeadlines(replicas_, record_rewrite_));
+  if (!replicas_.shards().on_main())
+    tenants_->Prepare(replicas_.context().network, options_.self.client);
   ServePeers();
   scope_.Spawn(FollowDirectory());
   if (has_databases) {
@@ -319,6 +320,20 @@ Task<> Shard::Drain() {
   co_await router_.Drain();
 }
 
+Shard::Memory Shard::WantedMemory() const {
+  std::size_t fullest_bytes = 0;
+  for (const Files& files : folders_)
+    fullest_bytes = std::max(fullest_bytes, files.engines.memory.bytes());
+  // Flushes begin at half of that budget.
+  return {2 * (cache_.size_bytes() + cache_.charged_bytes()), 4 * fullest_bytes * folders_.size()};
+}
+
+void Shard::SetMemory(Memory memory) {
+  cache_.SetBudget(memory.cache_bytes);
+  for (Files& files : folders_)
+    files.engines.memory.set_host_bytes(std::max<std::size_t>(memory.unflushed_bytes / folders_.size(), 1));
+}
+
 std::vector<LoadReport::Stray> Shard::Strays() const {
   std::vector<LoadReport::Stray> strays;
   for (const DbId id : replicas_.unseen()) {
@@ -340,8 +355,11 @@ void Shard::Describe(HostReport& report) {
   report.listed = report.listed && replicas_.listed();
   report.wound_back = report.wound_back || !replicas_.context().commons.wound_back.empty();
   report.cache_bytes += cache_.size_bytes();
-  report.wanted_cache_bytes =
-      std::max(report.wanted_cache_bytes, cache_.wanted_bytes() * replicas_.shards().count());
+  // What this one lacks comes on top of the host's setting, or of what others lack.
+  if (const std::uint64_t wanted = cache_.wanted_bytes(); wanted > 0) {
+    report.wanted_cache_bytes =
+        std::max<std::uint64_t>(report.wanted_cache_bytes, options_.cache_bytes) + wanted - cache_.whole_budget_bytes();
+  }
   AddTo(report.replication, replicas_.context().counters);
   AddTo(report.tenants, tenants_->counters());
   if (replicas_.listed()) report.strays += Strays().size();

@@ -44,6 +44,12 @@ class Shard {
     std::optional<Stretch> stretch;  // Absent on the main loop.
   };
 
+  // The budgets that follow demand.
+  struct Memory {
+    std::size_t cache_bytes = 0;
+    std::size_t unflushed_bytes = 0;  // Of all folders.
+  };
+
   explicit Shard(Parts parts);
   ~Shard();
 
@@ -61,6 +67,10 @@ class Shard {
   Task<> Drain();
   // Hangs up on tenants and peers, so that no handler runs any more.
   void Close();
+
+  // Enough to grow into, until it is next asked.
+  [[nodiscard]] Memory WantedMemory() const;
+  void SetMemory(Memory memory);
 
   // These add what concerns it. The host's report must list its folders.
   void Describe(HostReport& report);

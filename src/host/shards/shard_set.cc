@@ -6,6 +6,7 @@
 
 #include "base/rare.h"
 #include "host/descriptors.h"
+#include "host/shards/memory_parts.h"
 #include "host/shards/through_main.h"
 #include "io/crossing.h"
 
@@ -105,6 +106,7 @@ Task<Result<>> ShardSet::Spread(std::uint32_t count) {
   };
   co_await shards().AskEach<void>(join);
   scope_.Spawn(ShareDirectory());
+  scope_.Spawn(DivideMemory());
   for (std::uint32_t index = 0; index < count; ++index)
     scope_.Spawn(Fulfil(Watch(index), failure_));
   co_return {};
@@ -115,6 +117,27 @@ Task<> ShardSet::ShareDirectory() {
     TellFurther([copy = parts_.directory.MakeCopy()](Further& further) {
       further.directory.Replace(copy);
     });
+  }
+}
+
+Task<> ShardSet::DivideMemory() {
+  MemoryParts caches(parts_.options.cache_bytes, further_.size());
+  MemoryParts unflushed(parts_.options.memory_bytes, further_.size());
+  for (;; co_await io::Sleep(parts_.runtime, kWatchPause)) {
+    const auto exchange = [&](std::uint32_t index) {
+      return Ask(index, [given = Shard::Memory{caches.of(index), unflushed.of(index)}](Shard& shard) {
+        shard.SetMemory(given);
+        return shard.WantedMemory();
+      });
+    };
+    std::vector<std::size_t> cache_bytes;
+    std::vector<std::size_t> unflushed_bytes;
+    for (const Shard::Memory& wanted : co_await shards().AskEach<Shard::Memory>(exchange)) {
+      cache_bytes.push_back(wanted.cache_bytes);
+      unflushed_bytes.push_back(wanted.unflushed_bytes);
+    }
+    caches.Review(cache_bytes);
+    unflushed.Review(unflushed_bytes);
   }
 }
 

@@ -69,6 +69,7 @@ class ShardSet {
   template <class Work>
   void TellFurther(const Work& work);
   Task<> ShareDirectory();
+  Task<> DivideMemory();
   Task<Error> Watch(std::uint32_t index);
 
   const Shard::Parts parts_;
