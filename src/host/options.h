@@ -27,10 +27,10 @@ struct Options {
   std::function<io::CredentialsReport()> credentials;
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
-  // So many loops own its databases, each on a thread of its own. That lets writes use as many
-  // cores. It is off, at one, since each shard has only an equal part of the memory, and reads lose
-  // their desks. Turn it on where one loop is full of the writes of many databases. It counts from
-  // the first start at format 6. See journal/shards.md.
+  // So many loops own its databases, each on a thread of its own, which lets writes use as many
+  // cores. It is off, at one, until shards have passed the fault run and the audit. Turn it on where
+  // one loop is full of the writes of many databases. It counts from the first start at format 6.
+  // See journal/shards.md.
   std::uint32_t shards = 1;
   bool restless = false;  // See redis::Server::Options.
   // Answers reads while a lease holds, without asking the followers. That saves each read a round
