@@ -94,6 +94,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Rotation](rotation.md) | Try the next credentials on every node before handing them out | A new authority with no outage |
 | [Formats](formats.md) | One number for the cluster's formats, raised by the operator | Nodes upgrade one at a time, and can go back until then |
 | [Old formats](old-formats.md) | Run only beside the last release, and read the data of every one | Ten known issues went, with the code that had them |
+| [Formats 3 and 4](formats-3-and-4.md) | They open through the migration, which now does what `--finish` did for them | Only 0.5 runs beside this version |
 | [Offline migration](offline-migration.md) | A command raises the stopped cluster's catalog, and each host its own folders | It takes no longer for more data, and a late disk needs nothing special |
 | [What operators see](observing.md) | Say that all is well only on evidence | `status` tells a catch-up from lateness, and silence from health |
 | [The purge account](purge-account.md) | One home for how far a database is purged | A claim is proved, lateness is certain, and the rest reads as unknown |
@@ -173,6 +174,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
 | [Merging the growth work](merging-the-growth-work.md) | One merge, in which 0.5's mechanism wins and all that is new is format 6 | What is done, what was dropped, and what is left |
+| [The audit of the merge](audit-of-the-merge.md) | Audit splits and the archive under faults, and trace each finding | Every run, and a report that went by one partition |
 | [Timing the growth work](timing-0.4.md) | Time it beside 0.3 and the baseline | The manual's figures, and three things that got worse |
 | [Figures of earlier builds](earlier-figures.md) | Keep only this version's runs in the manual | The other cases' last figures, with their methods |
 | [Figures that left the manual](further-figures.md) | Give each figure once, for the present version | Shorter pages, with the older tables kept here |

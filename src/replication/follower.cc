@@ -29,7 +29,7 @@ Follower::Follower(Context& context, const Store& store, Leader& leader, NodeNam
       store_(store),
       leader_(leader),
       name_(std::move(name)),
-      link_(context.links.To(name_)),
+      link_(context.links.To(name_, store.id())),
       since_(context.runtime.Now()),
       resume_(context.runtime),
       reminder_(context.runtime) {
@@ -71,11 +71,23 @@ Task<> Follower::Run() {
   while (true) {
     io::Patience patience(context_.runtime, 10ms, 500ms);
     while (!attached_) {
-      while (link_->channel() == nullptr) co_await changed_.Wait();
+      for (FollowShard(); link_->channel() == nullptr; FollowShard()) co_await changed_.Wait();
       if (!co_await Attach()) co_await patience.Pause();
     }
     while (attached_) co_await changed_.Wait();
   }
+}
+
+// Only while it is not attached, so what another shard has answered never counts for it.
+void Follower::FollowShard() {
+  NEAP_CHECK(!attached_);
+  std::shared_ptr<Link> link = context_.links.To(name_, store_.id());
+  if (link == link_) return;
+  Rare<"replication: a follower turned out to be on another shard">();
+  Watcher::unlink();
+  link_ = std::move(link);
+  link_->Watch(*this);
+  leader_.OnFollowerChanged();
 }
 
 Task<Result<>> Follower::Attach() {
@@ -130,13 +142,11 @@ void Follower::Send(std::vector<FileId> lost) {
     if (to->unsent_bytes() > kLinkBytes) return resume_.Set(kLinkFullPause, [this] { Send(); });
     Append append{store_.id(), sent_, history.committed(),
                   history.After(sent_, kAppendBytes, store_.persisted()), std::exchange(lost, {})};
-    if (context_.runtime.format() >= Format::kV5 && !append.entries.empty()) {
+    if (!append.entries.empty()) {
       append.results = store_.results().Between(sent_, sent_ + append.entries.size());
     }
     sent_ += append.entries.size();
-    if (context_.runtime.format() >= Format::kV5) {
-      append.lines = lines_.Take(/*log_sent=*/sent_ == history.last().index);
-    }
+    append.lines = lines_.Take(/*log_sent=*/sent_ == history.last().index);
     to->Send(append);
   } while (sent_ < store_.persisted());
 }

@@ -49,6 +49,7 @@ class Shards {
   [[nodiscard]] std::uint32_t Of(DbId id) const { return ShardOf(id, count()); }
   [[nodiscard]] bool on_main() const { return own() == main(); }
   // If there are several.
+  [[nodiscard]] const Member& member(std::uint32_t index) const { return members_[index]; }
   [[nodiscard]] io::Loop& loop(std::uint32_t index) const { return *members_[index].loop; }
 
   // `work` returns a value or a task. Cancelling the caller cancels that.
@@ -77,8 +78,10 @@ class Shards {
   template <class Work>
   void Tell(std::uint32_t index, Work work) const {
     if (index == own()) return work(*members_[index].replicas);
-    loop(own()).Post(loop(index), [work = std::move(work), replicas = members_[index].replicas](
-                                      ) mutable { work(*replicas); });
+    loop(own()).Post(loop(index),
+                     [work = std::move(work), replicas = members_[index].replicas]() mutable {
+                       work(*replicas);
+                     });
   }
   template <class Work>
   void TellAll(const Work& work) const {

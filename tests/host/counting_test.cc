@@ -122,9 +122,9 @@ class CountingFamilies : public Counting {
 TEST_F(CountingFamilies, AKeyThatIsBeingMovedCountsOnce) {
   Scope moving;
   moving.Spawn(KeepMoving());
-  for (int round = 0; round < 20; ++round) {
-    if (round == 10) Flush();
-    if (round == 15) cluster_.machine(3).runtime().set_format(Format::kV5);
+  for (int round = 0; round < 40; ++round) {
+    if (round == 20) Flush();
+    cluster_.machine(3).runtime().set_format(round % 2 == 0 ? Format::kV6 : Format::kV5);
     EXPECT_THAT(Keyspace(), testing::AnyOf(before_move_, after_move_));
   }
 }
@@ -135,14 +135,6 @@ TEST_F(CountingFamilies, InABlockEachCountSeesTheWritesBeforeIt) {
   ASSERT_EQ(client_.Do({"MOVE", "a", "1"}), "QUEUED");
   ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
   EXPECT_EQ(client_.Do({"EXEC"}), fmt::format("[{} 1 {}]", before_move_, after_move_));
-}
-
-TEST_F(CountingFamilies, UntilAnUpgradeIsFinishedABlockGetsAnError) {
-  cluster_.machine(3).runtime().set_format(Format::kV4);
-  EXPECT_EQ(Keyspace(), before_move_);
-  ASSERT_EQ(client_.Do({"MULTI"}), "OK");
-  ASSERT_EQ(client_.Do({"INFO", "keyspace"}), "QUEUED");
-  EXPECT_THAT(client_.Do({"EXEC"}), testing::StartsWith("[-ERR INFO keyspace cannot be used"));
 }
 
 TEST_F(Counting, ManySmallSlicesAreCountedThoughOneIsAlwaysBeingPurged) {

@@ -6,14 +6,6 @@
 namespace neap::host {
 namespace {
 
-struct FindOutcome {
-  static constexpr rpc::Type kType = 111;
-  using Reply = Outcome;
-
-  DbId db{};
-  WriteTag tag;
-};
-
 // Version 0.5 sends it before a write that may be slow.
 struct WatchWrites {
   static constexpr rpc::Type kType = 112;
@@ -22,10 +14,8 @@ struct WatchWrites {
   std::uint64_t request = 0;
 };
 
-// Zero before format 5.
-std::uint64_t NumberRequest(io::Runtime& runtime) {
-  return runtime.format() >= Format::kV5 ? runtime.random().Next() | 1 : 0;
-}
+// Never zero.
+std::uint64_t NumberRequest(io::Runtime& runtime) { return runtime.random().Next() | 1; }
 
 }  // namespace
 
@@ -55,7 +45,7 @@ OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::C
       caller_(caller),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
-  if (tag_.request != 0) finder.sent_.emplace(tag_.request, this);
+  finder.sent_.emplace(tag_.request, this);
 }
 
 OutcomeFinder::Sent::~Sent() { finder_.sent_.erase(tag_.request); }
@@ -108,7 +98,7 @@ Task<Outcome> OutcomeFinder::Ask(NodeName host, DbId db, WriteTag tag) {
   for (io::Patience patience(context.runtime, 10ms, replication::kTick);;
        co_await patience.Pause()) {
     const Result<Outcome> outcome =
-        co_await (host == context.self
+        co_await (replicas_.IsHere(host, db)
                       ? FindHere(db, tag)
                       : context.links.Call(host, FindOutcome{db, tag}, replication::kRequestLimit));
     if (outcome) co_return *outcome;
