@@ -35,7 +35,8 @@ class Replicas {
 
   // On each loop of a host that has several shards, before Open. See Shards::Join.
   void Join(std::vector<Shards::Member> members, std::uint32_t own);
-  // Opens each folder's file store and log. Of several, it does without one whose disk fails.
+  // On the main loop, for all shards. Opens each folder's files and log. Of several folders, it
+  // does without one whose disk fails.
   Task<Result<>> Open();
   // On the main loop, once this start is in the catalog. It may fetch its part while the log is
   // still being opened.
@@ -93,7 +94,8 @@ class Replicas {
   void SetCondition(bool Condition::* flag, bool value, Context* folder = nullptr);
   // The main loop tells its shards what it has found out about the folders.
   void ShareFolders();
-  // The folder's replicas take no more part, and are never said to be purged.
+  // On the main loop, for all shards. The folder's replicas take no more part, and are never said
+  // to be purged.
   void GiveUp(Context& folder, const Error& why);
   // Has every primary look again at the host's condition and the engines' shared settings.
   void Reconsider();
@@ -103,7 +105,9 @@ class Replicas {
 
   [[nodiscard]] bool AllStalled() const;
   [[nodiscard]] std::size_t MemoryBytes() const;
-  Task<Result<>> OpenOneOfSeveral(Shelf& shelf);
+  Task<Result<>> Open(Shelf& shelf);
+  void Abandon(Shelf& shelf);
+  void OnOpened();
   Task<> WatchForStalls();
   Task<> PrepareForListing();
   Task<> PrepareShardsForListing();

@@ -16,7 +16,6 @@ struct FolderLoad::Figures {
   catalog::Load load;
   std::size_t memory_bytes = 0;
   std::uint64_t logged_bytes = 0;
-  bool tenants_active = false;
   bool stranded = false;
 };
 
@@ -64,7 +63,7 @@ Task<> FolderLoad::KeepSums() {
                      its.load,
                      its.memory_bytes,
                      its.logged_bytes,
-                     its.files.errands().pace().tenants_active(),
+                     
                      its.condition.stranded};
     });
   };
@@ -79,8 +78,6 @@ Task<> FolderLoad::KeepSums() {
       context_.memory_bytes += figures.memory_bytes;
       context_.logged_bytes += figures.logged_bytes;
     }
-    if (std::ranges::any_of(all, &Figures::tenants_active))
-      context_.files.errands().pace().OnTenant();
   }
 }
 

@@ -103,7 +103,7 @@ Task<> RoomKeeper::FlushWhileLow() {
         if (replica->store().history().memory_bytes() > 0) replica->FlushSoon();
       }
     });
-    context_.log.MakeRoom();
+    context_.log.whole().MakeRoom();
     co_await io::Sleep(context_.runtime, kFlushEvery);
   }
 }
