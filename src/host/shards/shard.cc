@@ -167,7 +167,7 @@ std::vector<replication::Storage> Shard::Furnish(const Parts& parts) {
     engines.on_job = [this](DbId db, std::uint64_t bytes) { usage_.NoteJob(db, bytes); };
     engines.mend = [this](DbId db) { office_.MendSoon(db); };
     engines.on_rewrite = std::bind_front(&Shard::OnRewrite, this);
-    storages.push_back({folder.path, files.store, engines});
+    storages.push_back({folder.path, files.store, engines, parts.stretch.has_value()});
   }
   return storages;
 }
