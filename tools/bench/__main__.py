@@ -25,6 +25,7 @@ from .idle import idle
 from .ingest import INGEST_CASES
 from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
+from .log_port import LOG_PORT_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .metrics_retention import metrics_month, metrics_retention
@@ -60,6 +61,7 @@ CASES: dict[str, Case] = {
     "archive": archive,
     **MIXED_CASES,
     **SHARD_CASES,
+    **LOG_PORT_CASES,
     **COLD_CASES,
     **CORE_CASES,
     **CONFIRMING_CASES,
