@@ -153,7 +153,8 @@ Task<Result<FileRef>> FileStore::FetchFrom(DbId db, FileInfo info, Supply supply
   co_return file;
 }
 
-Task<std::vector<FileRef>> FileStore::Link(std::vector<LinkSource> sources, DbId into, Instant floor) {
+Task<std::vector<FileRef>> FileStore::Link(std::vector<LinkSource> sources, DbId into,
+                                           Instant floor) {
   if (sources.empty()) co_return {};
   co_return co_await folder_.Link(std::move(sources), into, floor);
 }

@@ -28,9 +28,9 @@ struct Options {
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.
   std::size_t cores = 1;
   // So many loops own its databases, each on a thread of its own, which lets writes use as many
-  // cores. It is off, at one, until shards have passed the fault run and the audit. Turn it on where
-  // one loop is full of the writes of many databases. It counts from the first start at format 6.
-  // See journal/shards.md.
+  // cores. It is off, at one, until shards have passed the fault run and the audit. Turn it on
+  // where one loop is full of the writes of many databases. It counts from the first start at
+  // format 6. See journal/shards.md.
   std::uint32_t shards = 1;
   bool restless = false;  // See redis::Server::Options.
   // Answers reads while a lease holds, without asking the followers. That saves each read a round

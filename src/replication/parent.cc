@@ -55,7 +55,8 @@ Task<std::vector<Parent::Kept>> Parent::Keep(std::vector<FileInfo> files) const 
     const Replica* const parent = shards.member(shards.own()).replicas->Find(id_);
     for (const FileInfo& info : files) {
       if (files::FileRef file = FindSound(parent, info))
-        kept.push_back({{id_, info.id, info.size_bytes, std::move(file)}, parent->context().folder});
+        kept.push_back(
+            {{id_, info.id, info.size_bytes, std::move(file)}, parent->context().folder});
     }
     co_return kept;
   }
@@ -87,8 +88,8 @@ Task<std::vector<Parent::Kept>> Parent::Keep(std::vector<FileInfo> files) const 
   co_return found;
 }
 
-Task<std::vector<files::FileRef>> Parent::Link(std::vector<Kept> kept, Context& into,
-                                       DbId child, Instant floor) {
+Task<std::vector<files::FileRef>> Parent::Link(std::vector<Kept> kept, Context& into, DbId child,
+                                               Instant floor) {
   std::vector<files::LinkSource> sources;
   for (Kept& file : kept) {
     if (file.folder == into.folder) sources.push_back(std::move(file.source));

@@ -37,7 +37,7 @@ std::string Value(std::string_view tag, std::size_t key) {
 
 Cluster::Cluster(std::size_t hosts, std::uint64_t seed, std::uint32_t shards)
     : world_(seed),
- shards_(shards),
+      shards_(shards),
       hosts_(hosts),
       exits_(hosts),
       worker_(&world_.AddMachine("worker")),
@@ -100,7 +100,7 @@ Options Cluster::OptionsOf(std::size_t host) {
   return {.self = NodeOf(machine(host), catalog::Role::kHost),
           .memory_bytes = 256 * kKiB,
           .cache_bytes = 64 * kKiB,
-.shards = shards_};
+          .shards = shards_};
 }
 
 void Cluster::Start(std::size_t host, Options options, const std::vector<std::size_t>& disks) {

@@ -21,7 +21,7 @@ class Cluster {
 
   // The database is on the first three hosts, and host 0 leads it.
   explicit Cluster(std::size_t hosts = 3, std::uint64_t seed = 1,
- std::uint32_t shards = DefaultShards());
+                   std::uint32_t shards = DefaultShards());
   // One, unless NEAP_TEST_SHARDS is set.
   [[nodiscard]] static std::uint32_t DefaultShards();
 

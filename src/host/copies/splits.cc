@@ -107,8 +107,8 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
   std::vector<files::FileRef> files = co_await Parent::Link(
       std::move(kept), folder, child.id, PurgedThrough(image.manifest).value_or(Instant{}));
   if (files.size() < needed.size()) {
-    NEAP_CO_LET(files, co_await CopyFiles(runtime, folder.files, *channel, image.manifest, parent.id,
-                                          child.id, Duration::zero()));
+    NEAP_CO_LET(files, co_await CopyFiles(runtime, folder.files, *channel, image.manifest,
+                                          parent.id, child.id, Duration::zero()));
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
   co_return SeedOf(std::move(image), std::move(files));
@@ -183,7 +183,8 @@ Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const 
   preparation.files = std::move(named);
 
   std::vector<Parent::Kept> kept = co_await parent.Keep(missing);
-  for (const Parent::Kept& file : kept) preparation.files[file.source.id].parents = file.source.keeper;
+  for (const Parent::Kept& file : kept)
+    preparation.files[file.source.id].parents = file.source.keeper;
   for (files::FileRef& file : co_await Parent::Link(std::move(kept), folder, child, moment.floor))
     preparation.files[file->id()].childs = file;
   std::erase_if(missing,
@@ -191,7 +192,8 @@ Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const 
   // It looks again after each batch, so that no file is kept long after the parent has dropped it.
   for (const Uptime until = context_.runtime.Now() + kPrepareLimit;
        const FileInfo& file : missing) {
-    Result<files::FileRef> copy = co_await CopyLocally(parent, file, folder.files, child, moment.floor);
+    Result<files::FileRef> copy =
+        co_await CopyLocally(parent, file, folder.files, child, moment.floor);
     if (!copy) co_return false;
     preparation.files[file.id].childs = *std::move(copy);
     if (context_.runtime.Now() > until) co_return true;

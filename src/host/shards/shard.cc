@@ -331,7 +331,8 @@ Shard::Memory Shard::WantedMemory() const {
 void Shard::SetMemory(Memory memory) {
   cache_.SetBudget(memory.cache_bytes);
   for (Files& files : folders_)
-    files.engines.memory.set_host_bytes(std::max<std::size_t>(memory.unflushed_bytes / folders_.size(), 1));
+    files.engines.memory.set_host_bytes(
+        std::max<std::size_t>(memory.unflushed_bytes / folders_.size(), 1));
 }
 
 std::vector<LoadReport::Stray> Shard::Strays() const {
@@ -358,7 +359,8 @@ void Shard::Describe(HostReport& report) {
   // What this one lacks comes on top of the host's setting, or of what others lack.
   if (const std::uint64_t wanted = cache_.wanted_bytes(); wanted > 0) {
     report.wanted_cache_bytes =
-        std::max<std::uint64_t>(report.wanted_cache_bytes, options_.cache_bytes) + wanted - cache_.whole_budget_bytes();
+        std::max<std::uint64_t>(report.wanted_cache_bytes, options_.cache_bytes) + wanted -
+        cache_.whole_budget_bytes();
   }
   AddTo(report.replication, replicas_.context().counters);
   AddTo(report.tenants, tenants_->counters());

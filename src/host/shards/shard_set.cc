@@ -125,10 +125,11 @@ Task<> ShardSet::DivideMemory() {
   MemoryParts unflushed(parts_.options.memory_bytes, further_.size());
   for (;; co_await io::Sleep(parts_.runtime, kWatchPause)) {
     const auto exchange = [&](std::uint32_t index) {
-      return Ask(index, [given = Shard::Memory{caches.of(index), unflushed.of(index)}](Shard& shard) {
-        shard.SetMemory(given);
-        return shard.WantedMemory();
-      });
+      return Ask(index,
+                 [given = Shard::Memory{caches.of(index), unflushed.of(index)}](Shard& shard) {
+                   shard.SetMemory(given);
+                   return shard.WantedMemory();
+                 });
     };
     std::vector<std::size_t> cache_bytes;
     std::vector<std::size_t> unflushed_bytes;

@@ -189,18 +189,18 @@ Task<> Cluster::RunHost(Node& node) {
         {*disk, fmt::format("disk-{}", folders.size()), Checksum(machine.name(), folders.size())});
   if (node.folders > 1) machine.Spawn(TendFolders(node));
   if (node.excused_until == Instant::max()) machine.Spawn(EndExcuse(node));
-  node.host =
-      &machine.Start<host::Host>(machine.runtime(), folders, machine.network(), machine.consensus(),
-                                 host::Options{.self = node.record,
-                                               .memory_bytes = setup_.memory_bytes,
-                                               .cache_bytes = setup_.cache_bytes,
-                                               .piece_bytes = setup_.piece_bytes,
-                                               .cores = setup_.cores,
-                                               .shards = setup_.ShardsAt(node.name(), ++node.starts),
-.restless = true,
-                                               .reads_by_lease = setup_.reads_by_lease,
-                                               .given_up = node.given_up,
-                                               .open_store = StoresOf(machine)});
+  node.host = &machine.Start<host::Host>(
+      machine.runtime(), folders, machine.network(), machine.consensus(),
+      host::Options{.self = node.record,
+                    .memory_bytes = setup_.memory_bytes,
+                    .cache_bytes = setup_.cache_bytes,
+                    .piece_bytes = setup_.piece_bytes,
+                    .cores = setup_.cores,
+                    .shards = setup_.ShardsAt(node.name(), ++node.starts),
+                    .restless = true,
+                    .reads_by_lease = setup_.reads_by_lease,
+                    .given_up = node.given_up,
+                    .open_store = StoresOf(machine)});
   const Error error = (co_await node.host->Run()).error();
   spdlog::error("exits: {}", error.message);
   ++node.exits;

@@ -79,7 +79,7 @@ struct Node {
   sim::Disk* refused = nullptr;        // The operator empties it before the next start.
   std::vector<sim::Disk*> unlabelled;  // At a time when no copy could be spared.
   std::uint64_t starts = 0;
-  int exits = 0;                       // Of its own accord.
+  int exits = 0;  // Of its own accord.
   bool destroyed = false;
   sim::Disk* stripped = nullptr;  // A fault that lasts removed files under its running process.
   bool garbling = false;          // A worker's patches may copy the wrong bytes.

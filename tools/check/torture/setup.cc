@@ -74,12 +74,13 @@ std::uint32_t Setup::ShardsAt(const NodeName& host, std::uint64_t start) const {
 
 std::string Setup::Describe() const {
   return fmt::format(
-      "{} hosts with {} KiB, {} cores and up to {} shards, {} workers; {} databases of {} families and {} replicas, "
+      "{} hosts with {} KiB, {} cores and up to {} shards, {} workers; {} databases of {} families "
+      "and {} replicas, "
       "interval {} "
       "s, slices of {} KiB, replacement after {} s; {} clients on {} keys of {} bytes; faults for "
       "{} s, {} s apart; format {}",
-      hosts, memory_bytes / kKiB, cores, most_shards, workers, databases, families, cluster.replicas,
-      ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
+      hosts, memory_bytes / kKiB, cores, most_shards, workers, databases, families,
+      cluster.replicas, ToSeconds(cluster.defaults.interval), cluster.defaults.slice_bytes / kKiB,
       ToSeconds(cluster.replace_after), clients, keys, value_bytes, ToSeconds(storm),
       ToSeconds(fault_gap), NumberOf(first_format));
 }
