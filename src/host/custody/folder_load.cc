@@ -59,11 +59,8 @@ Task<> FolderLoad::KeepSums() {
                               folder = context_.folder](replication::Replicas& shard) mutable {
       Renew(survey, shard, folder);
       const replication::Context& its = shard.contexts()[folder];
-      return Figures{survey,
-                     its.load,
-                     its.memory_bytes,
-                     its.logged_bytes,
-                     
+      return Figures{survey, its.load, its.memory_bytes, its.logged_bytes,
+
                      its.condition.stranded};
     });
   };
