@@ -23,11 +23,11 @@ def through_port(shards: int, setting: Setting) -> Figures:
     figures: Figures = {}
     clients = cores(3 * CORES, CORES)
     with mock.patch.dict(os.environ, NEAP_SHARDS=str(shards)), \
-            neap(setting, CORES, TENANTS, spread=True) as cluster, started_on(clients):
+            neap(setting, CORES, TENANTS + 1, spread=True) as cluster, started_on(clients):
         hosts = [host["pid"] for host in cluster.nodes("host")]
         give_each_its_own(hosts, CORES)
-        with load_on(setting, cluster, "--tenants", 1, "--connections", 1, "--threads", 1,
-                     "--value-bytes", 200, "--size", "1MiB") as load:
+        with load_on(setting, cluster, "--first-tenant", TENANTS, "--tenants", 1, "--connections",
+                     1, "--threads", 1, "--value-bytes", 200, "--size", "1MiB") as load:
             load.take("run", seconds=1, write_share=1)
             figures["a lone SET, one after another: p50 (ms)"] = \
                 load.take("run", seconds=SECONDS, write_share=1)["p50_ms"]
