@@ -45,7 +45,7 @@ TEST_F(SharedFolder, ARecordThatIsStillInAQueueCountsForPurging) {
     return std::ranges::count(store.Places(), purge::Place::kLog, &purge::Bound::place) > 0;
   };
   ASSERT_FALSE(in_log());
-  const replication::LogIndex last = store.persisted();
+  const LogIndex last = store.persisted();
   cluster.machine(1).runtime().Work(300ms);
   cluster.Use("zeta");
   Scope scope;
