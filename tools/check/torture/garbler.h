@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "io/loop.h"
 #include "io/network.h"
 
 namespace neap::torture {
