@@ -27,7 +27,8 @@ struct Shard final : Owner {
   }
 
   Result<> Replay(DbId db, Bytes record) override {
-    for (const std::string& text : Decode<Records>(record).value()) {
+    const Records more = Decode<Records>(record).value();
+    for (const std::string& text : more) {
       if (text == "too new") return Fail(ErrorKind::kTooNew, "{}", text);
       records[db].push_back(text);
     }
