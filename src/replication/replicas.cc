@@ -76,6 +76,9 @@ Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limit
 Task<Result<>> Replicas::Open() {
   if (commons_.shards.several()) {
     for (Shelf& shelf : shelves_) co_await shelf.ConnectShards();
+    for (const Context& folder : contexts()) {
+      if (folder.failure) ShareFailure(folder);
+    }
   }
   std::vector<Task<Result<>>> openings;
   for (Shelf& shelf : shelves_) {
@@ -235,10 +238,14 @@ void Replicas::GiveUp(Context& folder, const Error& why) {
   if (!folder.on_shard)
     spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
   folder.failure = why;
-  commons_.shards.TellIfMain([number = folder.folder, why](Replicas& shard) {
+  ShareFailure(folder);
+  for (const auto& [id, replica] : In(folder)) replica->StandDown();
+}
+
+void Replicas::ShareFailure(const Context& folder) {
+  commons_.shards.TellIfMain([number = folder.folder, why = folder.failure.value_or(Error{})](Replicas& shard) {
     shard.GiveUp(shard.shelves_[number].context(), why);
   });
-  for (const auto& [id, replica] : In(folder)) replica->StandDown();
 }
 
 // A host with one folder falls silent instead.

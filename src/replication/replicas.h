@@ -107,6 +107,7 @@ class Replicas {
   [[nodiscard]] std::size_t MemoryBytes() const;
   Task<Result<>> Open(Shelf& shelf);
   void Abandon(Shelf& shelf);
+  void ShareFailure(const Context& folder);
   void OnOpened();
   Task<> WatchForStalls();
   Task<> PrepareForListing();

@@ -139,7 +139,8 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
 class HostService final : public Service {
  public:
   HostService(os::Environment& environment, Disks disks, host::Options options)
-      : disks_(std::move(disks)),
+      : network_(environment.network()),
+        disks_(std::move(disks)),
         host_(environment.runtime(), disks_.folders, environment.network(), environment.consensus(),
               std::move(options)) {}
 
@@ -162,7 +163,7 @@ class HostService final : public Service {
     const host::HostReport report = co_await host_.Report();
     const redis::DeskCounters desks = co_await host_.CountDesks();
     co_return HostMetrics(report, census, desks, host_.busiest(),
-                          host_.replicas().context().directory.settings(), catalog_reachable_);
+                          host_.replicas().context().directory.settings(), catalog_reachable_, network_.dials());
   }
 
  private:
@@ -175,6 +176,7 @@ class HostService final : public Service {
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
   }
 
+  const os::Network& network_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
