@@ -110,6 +110,9 @@ Task<Result<>> Host::Serve() {
     co_await probation_.Begin(disk);
     co_await RecallLeaps(replicas_, disk);
     scope_.Spawn(StoreLeaps(replicas_.context(), disk));
+    for (const replication::Context& other : std::ranges::subrange(sound + 1, folders.end())) {
+      if (!other.failure) scope_.Spawn(RemoveLeapsDraft(runtime_, volumes_.of(other).disk));
+    }
   }
   const std::vector<std::size_t> counts = co_await replicas_.shards().AskAll(
       [](replication::Replicas& shard) { return shard.all().size(); });

@@ -38,6 +38,13 @@ class Network final : public io::Network {
   };
   Dialled DialServer(const Address& address, bool tls);
 
+  // Connections that it has begun. Each may cost both ends a handshake.
+  struct Dials {
+    std::uint64_t to_nodes = 0;
+    std::uint64_t to_servers = 0;
+  };
+  [[nodiscard]] const Dials& dials() const { return dials_; }
+
  private:
   class Listener;
 
@@ -45,6 +52,7 @@ class Network final : public io::Network {
 
   const Access access_;
   const std::shared_ptr<Keyring> keyring_;
+  Dials dials_;
   Connection::Shared shared_;
 };
 
