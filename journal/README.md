@@ -80,6 +80,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Busy queues](busy-queues.md) | The next workers wait at the primary | With hosts 3 ms apart, six to sixteen times the jobs, in Redis's order |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
 | [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |
+| [Shards](shards.md) | Divide a host's databases among loops, and let the callee route each message | 1.8 times the writing mix with six on each of three hosts. Off by default |
 | [Several loops on one disk](loops.md) | Ordered queues, a port to the one log, and room and pace that the main loop decides | Shards share a disk with no lock, at 0.4 µs for each message of a busy turn |
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |

@@ -67,6 +67,13 @@ TEST(MemoryParts, TheyFollowDemandAndNeverPassTheTotal) {
   EXPECT_THAT(settle({0, 0, 0, 0}), ElementsAre(256, 256, 256, 256));
 }
 
+TEST(Reports, AHostThatHasJustStartedHasSeenLittleOfItsLoad) {
+  for (const std::uint32_t shards : {1, 3}) {
+    Cluster cluster(3, 1, shards);
+    EXPECT_LT(cluster.Report(0).spending.seen, 0.5);
+  }
+}
+
 TEST(FirstLogin, ItIsFoundInEachFormThatClientsSend) {
   using redis::GuessDatabase;
   EXPECT_EQ(GuessDatabase("*3\r\n$4\r\nAUTH\r\n$4\r\nacme\r\n$1\r\nx\r\n"), "acme");
