@@ -139,6 +139,28 @@ TEST_F(Shards, APrimaryFindsAFollowerThatReturnsWithAnotherNumber) {
   }
 }
 
+TEST_F(Shards, LinksThatWereDialledBeforeFormat6AreDialledAgain) {
+  // As a host that has yet to hear of the upgrade, when its peers have started again.
+  Restart(0, 1);
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.host(0).replicas().listed(); }));
+  sim::Runtime& runtime = cluster.machine(0).runtime();
+  replication::Links& links = cluster.host(0).replicas().context().links;
+  std::ignore = links.To("host-3");
+  world.RunFor(100ms);
+  runtime.set_format(Format::kV5);
+  const std::shared_ptr<replication::Link> first = links.To("host-3");
+  ASSERT_NE(first->channel(), nullptr);
+  const std::shared_ptr<replication::Link> further = links.To("host-3", kZeta);
+  ASSERT_NE(further, first);
+  runtime.set_format(Format::kV6);
+  world.RunFor(1s);
+
+  cluster.machine(3).runtime().Work(1h, kZetasLoop);
+  world.RunFor(3s);
+  EXPECT_NE(first->channel(), nullptr);
+  EXPECT_EQ(further->channel(), nullptr);
+}
+
 // Such a report takes a holder off the record, and counts as a purge.
 TEST_F(Shards, NoLoopSaysThatTheHostLacksAnothersReplica) {
   const auto at_main = Dial(0);
