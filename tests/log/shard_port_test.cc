@@ -194,6 +194,21 @@ TEST(ShardPort, TheOldestDataIsNeverLaterThanWhatIsOnDiskOrOnItsWay) {
   }
 }
 
+TEST(ShardPort, WordOfWhatIsGoneDoesNotUndoASummaryThatTheLogHasYetToSee) {
+  Rig rig;
+  rig.Commit(0, "first");
+  const Instant older = rig.world.WallTime() - 1h;
+  rig.shard(0).summary_from = older;
+  rig.machine.runtime().Work(1s, 1);
+  Scope scope;
+  scope.Spawn(Fulfil(rig.process->log.Mend(), {}));
+  rig.world.RunFor(500ms);  // The request waits for the shard.
+  static_cast<Owner&>(rig.process->hub).OnOldestData(DbOf(0));
+  ASSERT_TRUE(rig.world.RunUntil([&] { return rig.port(0).OldestData(DbOf(0)) == older; }, 1s));
+  rig.machine.runtime().Work(1s);
+  EXPECT_FALSE(rig.world.RunUntil([&] { return rig.port(0).OldestData(DbOf(0)) != older; }, 2s));
+}
+
 TEST(ShardPort, AnErasureGoesBehindTheRecordsThatAreQueued) {
   Rig rig;
   rig.Commit(0, "a secret");
