@@ -23,7 +23,8 @@ class Sharded : public testing::Test {
                                           .created = world.WallTime(),
                                           .settings = like.settings,
                                           .passwords = like.passwords,
-                                          .wanted = like.wanted})));
+                                          .wanted = like.wanted,
+                                          .pinned = true})));
     ASSERT_TRUE(Settle(id));
   }
   [[nodiscard]] catalog::Database Record(DbId id) { return world.Run(catalog.Get(id)).value(); }

@@ -254,21 +254,22 @@ class WoundBack : public Shards {
   WoundBack() {
     const std::string prefix = "neap/";
     const auto earlier = world.consensus().List(prefix).items;
-    cluster.Change([](catalog::Database& record) { record.settings.interval += 1s; });
+    for (int i = 0; i < 20; ++i)
+      cluster.Change([](catalog::Database& record) { record.settings.interval += 1s; });
     world.RunFor(1s);
     for (std::size_t host = 0; host < 4; ++host) cluster.machine(host).Kill();
     world.consensus().Swap({"no such key"}, earlier);
-    zetas_version = Record(kZeta).version;
+    zetas_epoch = Record(kZeta).config.epoch;
     for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
   }
 
-  std::uint64_t zetas_version = 0;
+  std::uint64_t zetas_epoch = 0;
 };
 
 TEST_F(WoundBack, WhatOneShardFindsStopsEveryShardsChanges) {
   world.RunFor(30s);
   EXPECT_TRUE(cluster.Report(0).wound_back);
-  EXPECT_EQ(Record(kZeta).version, zetas_version);
+  EXPECT_EQ(Record(kZeta).config.epoch, zetas_epoch);
 }
 
 TEST_F(WoundBack, NoShardChangesAnythingUntilAllHaveLooked) {
@@ -281,7 +282,7 @@ TEST_F(WoundBack, NoShardChangesAnythingUntilAllHaveLooked) {
     return stuck.size() == 3;
   }));
   world.RunFor(30s);
-  EXPECT_EQ(Record(kZeta).version, zetas_version);
+  EXPECT_EQ(Record(kZeta).config.epoch, zetas_epoch);
 }
 
 TEST_F(Shards, AConnectionOnAnotherShardIsServedAsAnyOther) {
