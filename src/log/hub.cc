@@ -125,7 +125,8 @@ void Hub::Publish() {
     ages[IndexOf(db)].oldest.emplace_back(db, log_.OldestKnownData(db));
     return true;
   });
-  const ShardPort::Status status{log_.sync_times(), log_.raised_format(), log_.set_aside(),
+  const SetAsideContents& set_aside = log_.set_aside();
+  const ShardPort::Status status{log_.sync_times(), log_.raised_format(), set_aside,
                                  log_.has_stray_bytes()};
   for (std::size_t i = 0; i < spokes_.size(); ++i) {
     ages[i].taken = spokes_[i].taken();
