@@ -19,6 +19,7 @@
 #include "host/reports/sums.h"
 #include "host/reports/traffic.h"
 #include "host/routing/stored_bytes.h"
+#include "purge/grace.h"
 #include "replication/handover_flush.h"
 #include "replication/timing.h"
 
@@ -175,7 +176,8 @@ std::vector<replication::Storage> Shard::Furnish(const Parts& parts) {
 void Shard::OnRewrite(DbId db, std::string_view family, schedule::Rewrite rewrite) {
   const replication::Replica& replica = *replicas_.Find(db);
   // A copy has an interval of its own for the older files that it came with.
-  if (const Instant created = replica.record().created; rewrite.purged_through < created) {
+  if (const Instant created = purge::GraceFrom(replica.record());
+      rewrite.purged_through < created) {
     rewrite.in_service =
         std::max(rewrite.in_service, std::min(created + rewrite.interval, rewrite.finished));
   }
