@@ -246,7 +246,8 @@ void Links::Tend(const NodeName& peer, Link& link) {
     return;
   }
   // The peer heard of the upgrade, and started again, before this host had heard.
-  if (link.first().shards_ > 1 && link.for_shard_ && !link.said_shard_ && runtime_.format() >= Format::kV6)
+  if (link.first().shards_ > 1 && link.for_shard_ && !link.said_shard_ &&
+      runtime_.format() >= Format::kV6)
     return link.channel_->Close({ErrorKind::kUnknown, "it must be dialled again, for a shard"});
   const std::uint64_t received = link.channel_->received_bytes();
   const bool heard = std::exchange(link.received_bytes_, received) != received;

@@ -243,9 +243,10 @@ void Replicas::GiveUp(Context& folder, const Error& why) {
 }
 
 void Replicas::ShareFailure(const Context& folder) {
-  commons_.shards.TellIfMain([number = folder.folder, why = folder.failure.value_or(Error{})](Replicas& shard) {
-    shard.GiveUp(shard.shelves_[number].context(), why);
-  });
+  commons_.shards.TellIfMain(
+      [number = folder.folder, why = folder.failure.value_or(Error{})](Replicas& shard) {
+        shard.GiveUp(shard.shelves_[number].context(), why);
+      });
 }
 
 // A host with one folder falls silent instead.

@@ -163,7 +163,8 @@ class HostService final : public Service {
     const host::HostReport report = co_await host_.Report();
     const redis::DeskCounters desks = co_await host_.CountDesks();
     co_return HostMetrics(report, census, desks, host_.busiest(),
-                          host_.replicas().context().directory.settings(), catalog_reachable_, network_.dials());
+                          host_.replicas().context().directory.settings(), catalog_reachable_,
+                          network_.dials());
   }
 
  private:
