@@ -42,17 +42,25 @@ FileFolder::~FileFolder() {
   for (const auto& [key, file] : files_) file->folder_ = nullptr;
 }
 
-Task<Result<std::vector<FileRef>>> FileFolder::Open() {
+Task<Result<std::vector<Listed>>> FileFolder::List() {
   NEAP_CO_LET(const std::vector<io::FolderEntry> entries, co_await OpenFolder(disk_, path_));
-  std::vector<FileRef> found;
+  std::vector<Listed> files;
   for (const io::FolderEntry& entry : entries) {
-    const auto name = ParseName<2>(entry.name);
-    if (!name) continue;
-    found.push_back(Add(DbId{name->front()}, FileId{name->back()}, Instant{}));
-    found.back()->copies_ = 1;
-    MarkSound(*found.back(), entry.size_bytes);
+    if (const auto name = ParseName<2>(entry.name))
+      files.push_back({DbId{name->front()}, FileId{name->back()}, entry.size_bytes});
   }
-  co_return found;
+  co_return files;
+}
+
+std::vector<FileRef> FileFolder::Adopt(const std::vector<Listed>& files, Stretch own) {
+  own_ = own;
+  std::vector<FileRef> found;
+  for (const Listed& file : files) {
+    found.push_back(Add(file.db, file.id, Instant{}));
+    found.back()->copies_ = 1;
+    MarkSound(*found.back(), file.size_bytes);
+  }
+  return found;
 }
 
 std::string FileFolder::PathOf(DbId db, FileId id) const {
@@ -82,6 +90,7 @@ Task<FileRef> FileFolder::Claim(DbId db, FileId id, Instant floor) {
 
 // The folder owns the StoredFile until it is off the disk. Refs have a count of their own.
 FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
+  NEAP_CHECK(Owns(db));  // Letting go of it would remove another shard's file.
   auto file = std::make_shared<StoredFile>(*this, db, id, floor);
   files_.emplace(Key(db, id), file);
   MoveFloor(db, std::nullopt, floor);
@@ -94,6 +103,7 @@ FileRef FileFolder::Add(DbId db, FileId id, Instant floor) {
 }
 
 std::optional<Instant> FileFolder::Floor(DbId db) const {
+  NEAP_CHECK(Owns(db));
   const auto least = floors_.lower_bound({db, Instant::min()});
   if (least == floors_.end() || least->first != db) return std::nullopt;
   return least->second;
@@ -280,7 +290,7 @@ Task<Result<>> FileFolder::NameDraft(Draft& draft, std::uint64_t size_bytes) {
   co_return {};
 }
 
-Task<std::vector<FileRef>> FileFolder::Link(std::vector<FileRef> sources, DbId into,
+Task<std::vector<FileRef>> FileFolder::Link(std::vector<LinkSource> sources, DbId into,
                                             Instant floor) {
   // A second try at a name would fail, and its caller then copy the file.
   while (!linking_.insert(into).second) co_await linked_.Wait();
@@ -289,21 +299,21 @@ Task<std::vector<FileRef>> FileFolder::Link(std::vector<FileRef> sources, DbId i
   co_return co_await outcome.Get();
 }
 
-Task<> FileFolder::LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+Task<> FileFolder::LinkAll(std::vector<LinkSource> sources, DbId into, Instant floor,
                            Promise<std::vector<FileRef>> outcome) {
   std::vector<FileRef> targets(sources.size());
   std::vector<std::size_t> named;
   std::ignore =
       co_await ForEach(sources.size(), kLinksAtOnce, [&](std::size_t i) -> Task<Result<>> {
-        const FileId id = sources[i]->id_;
+        const FileId id = sources[i].id;
         targets[i] = co_await Claim(into, id, floor);
         if (targets[i]->state_ != StoredFile::State::kAbsent) co_return {};
         ++targets[i]->copies_;
-        if (co_await disk_.Link(PathOf(sources[i]->db_, id), PathOf(into, id))) named.push_back(i);
+        if (co_await disk_.Link(PathOf(sources[i].db, id), PathOf(into, id))) named.push_back(i);
         co_return {};
       });
   if (!named.empty() && co_await Sync()) {
-    for (const std::size_t i : named) MarkSound(*targets[i], sources[i]->size_bytes_);
+    for (const std::size_t i : named) MarkSound(*targets[i], sources[i].size_bytes);
   }
   std::erase_if(targets,
                 [](const FileRef& file) { return file->state_ != StoredFile::State::kSound; });

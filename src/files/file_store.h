@@ -37,7 +37,12 @@ class FileStore {
   FileStore(io::Runtime& runtime, io::Disk& disk, io::Network& network, Options options);
 
   // Comes first. Returns what is on disk, with the floor Instant{}. Half-written files go.
-  Task<Result<std::map<DbId, std::vector<FileRef>>>> Open();
+  using Found = std::map<DbId, std::vector<FileRef>>;
+  Task<Result<Found>> Open();
+  // The same in two steps, for the stores of several shards that share a folder. One lists it, and
+  // then each adopts the files of its `own` databases. It never touches or speaks for any other's.
+  Task<Result<std::vector<Listed>>> List() { return folder_.List(); }
+  [[nodiscard]] Found Adopt(const std::vector<Listed>& files, Stretch own);
   // Lets peers fetch.
   void Serve(rpc::Handlers& handlers) {
     Serve(handlers, [this](DbId) -> FileStore& { return *this; });
@@ -70,9 +75,9 @@ class FileStore {
   // The same, perhaps from another database, or over a channel that outlives the call.
   Task<Result<FileRef>> FetchFrom(DbId db, FileInfo info, Supply supply, Instant floor,
                                   ErrandRef errand = nullptr);
-  // Gives `into` durable names of its own for those of the files that `from` has sound copies of,
-  // as far as the disk allows. Returns them. Each name is removed by itself.
-  Task<std::vector<FileRef>> Link(DbId from, std::vector<FileInfo> files, DbId into, Instant floor);
+  // Gives `into` durable names of its own for these files, as far as the disk allows. Returns them.
+  // Each name is removed by itself.
+  Task<std::vector<FileRef>> Link(std::vector<LinkSource> sources, DbId into, Instant floor);
   // For a file that no peer has a sound copy of. Returns this host's copy, which may still be
   // damaged, or null if it has none. With Mending::kWhole it rests between tries.
   Task<Result<FileRef>> Mend(DbId db, FileInfo info, std::vector<Address> peers, Mending mending,
