@@ -36,7 +36,7 @@ One log for each disk stays on the main loop. A shard's port compresses a record
 | An erasure passes a record, or revives its replica | It goes down the same queue, and the port then answers for that database | `AnErasureGoesBehind…`, `AShardIsNotAsked…` |
 | A later release's record is met after something was changed | The opening waits for every shard after each segment, and before its first change | `ARecordThatAShardRefuses…` |
 
-A shard that is stuck holds up no other's commits, but it does hold up the log's rounds. That is one reason why its host exits.
+A shard that is stuck holds up no other's commits, but it does hold up the log's rounds. That is one reason why its host exits. A thread can't be made to stop, so that process aborts 20 s later, which shows where it stuck.
 
 ## Room and pace
 | option | outcome |

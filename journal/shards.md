@@ -64,5 +64,4 @@ So two shards give 1.35 times the earlier rate, and six 1.77. With six, the host
 | Narrow links | `Backlogs` sees only the main loop's links, which are idle. And a peer with one shard excuses a late answer by the main loop's lateness, and not by the shard's |
 | Limits that are still a loop's | Permits for elections, replays, handovers and heavy jobs, and the archive's uplink, so a host has N times as many. Memory for requests has a floor of 256 MiB for each |
 | Several folders | A child whose parent is on another shard may be put in another folder, and then copies its files |
-| Stopping | A process whose shard is stuck for good waits for that thread as it exits |
 | Metrics | None is by shard, and the count of dials leaves the shards' out |

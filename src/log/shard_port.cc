@@ -145,6 +145,6 @@ void ShardPort::ShortenKeep(Duration keep_at_most) {
               [hub = hub_, keep_at_most] { hub->log_.ShortenKeep(keep_at_most); });
 }
 
-Log& ShardPort::whole() { CheckFailed("only the main loop has the log", __FILE__, __LINE__); }
+Log& ShardPort::whole() { CheckFailed("to be on the main loop", __FILE__, __LINE__); }
 
 }  // namespace neap::log

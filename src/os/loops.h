@@ -8,7 +8,9 @@
 
 namespace neap::os {
 
-// `runtime` and `network` are the main loop's.
-Result<std::unique_ptr<io::Loops>> OpenLoops(Runtime& runtime, Network& network, std::size_t count);
+// `runtime` and `network` are the main loop's. A thread can't be made to stop, so if a loop has not
+// ended its turn within `patience` of Loops::Stop, the process aborts.
+Result<std::unique_ptr<io::Loops>> OpenLoops(Runtime& runtime, Network& network, std::size_t count,
+                                             Duration patience = 20s);
 
 }  // namespace neap::os

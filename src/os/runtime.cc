@@ -81,6 +81,7 @@ Runtime::~Runtime() {
 Runtime& Runtime::AddLoop(Descriptors descriptors) {
   Runtime& added = loops_.emplace_back(std::move(descriptors), this);
   added.set_format(format());
+  if (may_poll_) added.AllowPolling();
   return added;
 }
 

@@ -4,6 +4,7 @@
 #include "io/call.h"
 #include "io/crossing.h"
 #include "os/disk.h"
+#include "os/loops.h"
 #include "os/network.h"
 #include "tests/os/fixture.h"
 
@@ -89,6 +90,25 @@ TEST_P(LoopsTest, AMembersStreamIsDialledOnOneLoopAndMovesToAnother) {
   RunUntil(runtime, [&] { return On(dialler, [&] { return client->received == large + "end"; }); });
   EXPECT_LT(first->received.size(), large.size());
   loops->Stop();
+}
+
+using StuckLoop = OsTest;
+
+TEST_F(StuckLoop, StoppingItEndsTheProcess) {
+  const Access access{.credentials = CredentialsOf("ours")};
+  const auto stop_a_stuck_loop = [&] {
+    Runtime runtime;
+    const auto network = Must(Network::Open(runtime, access));
+    const auto loops = Must(OpenLoops(runtime, *network, 1, 200ms));
+    std::atomic<bool> stuck = false;
+    loops->main().Post(loops->at(0), [&] {
+      stuck = true;
+      std::this_thread::sleep_for(1min);
+    });
+    RunUntil(runtime, [&] { return stuck.load(); });
+    loops->Stop();
+  };
+  EXPECT_DEATH(stop_a_stuck_loop(), "every shard to end its turn");
 }
 
 // Prints the figures of journal/loops.md.
