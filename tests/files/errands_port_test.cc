@@ -63,6 +63,7 @@ TEST_F(SharedFolder, TheSameRoomIsNotGivenToTwoShards) {
   const std::array both = {errands(0).Begin({.write_bytes = 40 * kMiB}),
                            errands(1).Begin({.write_bytes = 40 * kMiB})};
   std::vector<Task<Result<>>> asks;
+  asks.reserve(both.size());
   for (const ErrandRef& errand : both) asks.push_back(errand->Reserve());
   const std::vector<Result<>> answers = world.Run(WhenAll(std::move(asks)));
   EXPECT_NE(answers[0].has_value(), answers[1].has_value());
