@@ -13,6 +13,11 @@ namespace neap::load {
 // Keeps every sample, so that percentiles are exact.
 class Latencies {
  public:
+  struct Sample {
+    Uptime due;
+    Duration latency;
+  };
+
   void Add(Uptime due, Duration latency) { samples_.push_back({due, latency}); }
   void Add(const Latencies& more);
 
@@ -25,12 +30,9 @@ class Latencies {
   // By when they were due, counting seconds from the first.
   [[nodiscard]] std::vector<Latencies> EachSecond() const;
 
- private:
-  struct Sample {
-    Uptime due;
-    Duration latency;
-  };
+  [[nodiscard]] const std::vector<Sample>& samples() const { return samples_; }
 
+ private:
   std::vector<Sample> samples_;
 };
 

@@ -37,6 +37,7 @@ from .peak_faults import PEAK_FAULT_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
 from .shared_log import LOG_CASES
+from .traced import TRACED_CASES
 from .wide import wide
 from .width_operators import OPERATOR_CASES
 from .width_tenants import TENANT_CASES
@@ -80,6 +81,7 @@ CASES: dict[str, Case] = {
     **TENANT_CASES,
     **NEIGHBOUR_CASES,
     **OPERATOR_CASES,
+    **TRACED_CASES,
 }
 
 GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*PEAK_FAULT_CASES],
@@ -88,7 +90,7 @@ GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*
           "ingest": [*INGEST_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
-LONG = ["hour", "full-host"]  # These run only by name, and once.
+LONG = ["hour", "full-host", *TRACED_CASES]  # These run only by name, and once.
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | dict.fromkeys(LONG, 1)

@@ -42,7 +42,8 @@ class Ingredient:
 
 
 class Load:
-    def __init__(self, steps: IO[str], outcomes: IO[str]) -> None:
+    def __init__(self, steps: IO[str], outcomes: IO[str], pid: int) -> None:
+        self.pid = pid
         self.steps = steps
         self.outcomes = outcomes
 
@@ -84,7 +85,7 @@ def running_load(setting: Setting, addresses: list[str], *flags: object) -> Iter
                           text=True) as process:
         assert process.stdin and process.stdout
         try:
-            yield Load(process.stdin, process.stdout)
+            yield Load(process.stdin, process.stdout, process.pid)
         finally:
             process.kill()
 

@@ -4,7 +4,9 @@ Three hosts, their workers and etcd share 22 cores and one disk. The clients hav
 Later versions are compared with journal/wide-mixed-cold.md, so the workload must stay as it is.
 """
 
+import contextlib
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 
@@ -145,18 +147,25 @@ def wait_for_purges(cluster: Cluster) -> None:
         time.sleep(0.5)
 
 
-def sustain(workload: Workload, setting: Setting) -> Figures:
+@contextlib.contextmanager
+def filled_fleet(workload: Workload, setting: Setting) -> Iterator[tuple[Cluster, Load]]:
+    """Ends by reading everything back."""
     clients = cores(SERVER_CORES, CLIENT_CORES)
     with neap(setting, SERVER_CORES, TENANTS, "--interval", f"{INTERVAL_S}s",
               spread=True) as cluster, started_on(clients), \
             load_on(setting, cluster, "--mixes", "--tenants", TENANTS, "--connections", CONNECTIONS,
                     "--threads", CLIENT_CORES) as load:
         load.take("sweep", mix=workload.fill)
+        yield cluster, load
+        load.take("connect")
+        load.take("sweep", mix=workload.read_back)
+
+
+def sustain(workload: Workload, setting: Setting) -> Figures:
+    with filled_fleet(workload, setting) as (cluster, load):
         window = highest_sustained(setting, cluster, load, workload.mix)
         if not window.rewritten_mb and setting.scale >= 1:
             raise BenchmarkError("nothing was rewritten")
-        load.take("connect")
-        load.take("sweep", mix=workload.read_back)
     return {"sustained, a second": window.rate,
             "p50 (ms)": window.outcome["p50_ms"],
             "p99 (ms)": window.outcome["p99_ms"],

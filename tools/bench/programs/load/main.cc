@@ -19,6 +19,9 @@
 //       or "rate": 20000, "slow_ms": 10, "misses_allowed": 2000
 //       or "turns": "connections", for one request at a time on each thread
 //       or "turns": "threads", for one in all. Each thread then takes "seconds" in its turn
+//
+// With "list_slowest": true, a step's answer says when the slowest 1% of its requests began and
+// ended, in microseconds since boot.
 #include <iostream>
 #include <mutex>
 #include <thread>
@@ -168,6 +171,16 @@ double PercentileMs(Latencies& latencies, double share) {
   return ToSeconds(latencies.Percentile(share)) * 1000;
 }
 
+Json ListSlowest(Latencies& latencies) {
+  const Duration p99 = latencies.Percentile(0.99);
+  Json spans = Json::array();
+  for (const auto& [due, latency] : latencies.samples()) {
+    const Duration began = due.time_since_epoch();
+    if (latency >= p99) spans.push_back({began / 1us, (began + latency) / 1us});
+  }
+  return spans;
+}
+
 Json Describe(Latencies& latencies) {
   const auto ms = [&](double share) { return PercentileMs(latencies, share); };
   std::vector<std::size_t> counts;
@@ -186,7 +199,8 @@ Json Describe(Latencies& latencies) {
 }
 
 template <class AnyDriver>
-Result<Json> Take(const Step<AnyDriver>& step, std::vector<Shard<AnyDriver>>& shards) {
+Result<Json> Take(const Step<AnyDriver>& step, std::vector<Shard<AnyDriver>>& shards,
+                  bool list_slowest = false) {
   const os::Runtime& clock = shards.front().runtime;
   const Uptime start = clock.Now();
   std::vector<std::jthread> threads;
@@ -219,6 +233,7 @@ Result<Json> Take(const Step<AnyDriver>& step, std::vector<Shard<AnyDriver>>& sh
               {"quiet_reads", Describe(tally.quiet_reads)},
               {"longest_read_pause_ms", ToSeconds(tally.longest_read_pause) * 1000},
               {"longest_write_pause_ms", ToSeconds(tally.longest_write_pause) * 1000},
+              {"slowest", list_slowest ? ListSlowest(all) : Json()},
               {"gave_up", gave_up},
               {"failed", tally.failed},
               {"wrong", tally.wrong},
@@ -233,8 +248,9 @@ Result<> TakeSteps(const Options& options, Result<Step<AnyDriver>> (*parse)(cons
   NEAP_LET(auto shards, MakeShards<AnyDriver>(options));
   NEAP_TRY(Take(connect, shards));
   for (std::string line; std::getline(std::cin, line);) {
-    NEAP_LET(const Step<AnyDriver> step, parse(Json::parse(line)));
-    NEAP_LET(const Json outcome, Take(step, shards));
+    const Json json = Json::parse(line);
+    NEAP_LET(const Step<AnyDriver> step, parse(json));
+    NEAP_LET(const Json outcome, Take(step, shards, json.value("list_slowest", false)));
     std::cout << outcome << '\n' << std::flush;
   }
   return {};
