@@ -58,7 +58,7 @@ def place_of(stack: list[str]) -> str:
     ours = [name for frame in stack if (found := re.search(r"neap::[\w:() ]+", frame))
             and not PLUMBING.match(name := found[0])] or stack[:1] or ["?"]
     name = "::".join(re.sub(r"\(anonymous namespace\)::|neap::|\(.*", "", ours[-1]).split("::")[:3])
-    calls = [frame.removeprefix("__x64_sys_") for frame in stack if frame.startswith("__x64_sys_")]
+    calls = [found[1] for frame in stack if (found := re.match(r"__\w+?_sys_(\w+)", frame))]
     if "asm_exc_page_fault" in stack:
         return "page faults"
     return f"{name} ({calls[0]})" if calls else name

@@ -61,11 +61,13 @@ def parse_samples(script: str) -> Iterator[Sample]:
 @contextlib.contextmanager
 def interrupted_afterwards(*command: object) -> Iterator[subprocess.Popen[bytes]]:
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL,
-                          stderr=subprocess.DEVNULL) as process:
+                          stderr=subprocess.PIPE) as process:
         try:
             yield process
         finally:
-            process.send_signal(signal.SIGINT)
+            if process.poll() is None:
+                process.send_signal(signal.SIGINT)
+                process.communicate()
 
 
 @contextlib.contextmanager
@@ -73,6 +75,8 @@ def recording(hosts: list[int], clients: list[int]) -> Iterator[Recording]:
     """The recording is filled in when the block ends."""
     if not (shutil.which("bpftrace") and shutil.which("perf")):
         raise BenchmarkError("tracing needs the packages bpftrace and linux-perf")
+    # It mounts tracefs, which bpftrace takes for granted.
+    subprocess.run(["perf", "list", "tracepoint"], check=True, capture_output=True)
     made = Recording(hosts)
     ours = "".join(f"@ours[(uint64){pid}] = 1; " for pid in hosts + clients)
     probes = Path(__file__).with_name("probes.bt").read_text()
@@ -85,7 +89,7 @@ def recording(hosts: list[int], clients: list[int]) -> Iterator[Recording]:
             wait_until(lambda: tracer.poll() is not None
                        or events.exists() and "begun" in events.read_text())
             if tracer.poll() is not None:
-                raise BenchmarkError("bpftrace could not attach its probes; it needs root")
+                raise BenchmarkError(f"bpftrace failed: {tracer.communicate()[1].decode()}")
             with interrupted_afterwards(
                     "perf", "record", "--no-buildid", "--no-inherit", "-g", "-e", "cpu-clock",
                     "-F", SAMPLES_A_SECOND, "-k", "monotonic", "-o", samples,
