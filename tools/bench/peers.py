@@ -38,11 +38,11 @@ VALKEY_FLAGS = {"save": '""', "auto-aof-rewrite-percentage": 0, "repl-diskless-s
 def built(setting: Setting, program: str) -> Path:
     """Builds one of the programs that only benchmarks need."""
     if ROCKSDB:
-        subprocess.run(["cmake", f"-DNEAP_ROCKSDB={os.path.abspath(ROCKSDB)}", setting.build],
+        subprocess.run(["cmake", f"-DNEAP_ROCKSDB={os.path.abspath(ROCKSDB)}", setting.tools],
                        check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(["cmake", "--build", setting.build, "--target", program],
+    subprocess.run(["cmake", "--build", setting.tools, "--target", program],
                    check=True, stdout=subprocess.DEVNULL)
-    return setting.build / program
+    return setting.tools / program
 
 
 @dataclass(frozen=True)
