@@ -1,6 +1,7 @@
 #include "os/thread_pool.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 
 #include <algorithm>
 #include <csignal>
@@ -16,8 +17,32 @@ void BeginThread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.c_str());
 }
 
+// Wakes one thread, and never waits for it. glibc's condition variable does wait, until those that
+// it woke earlier have run, and so would hold up a loop until a background thread got a core.
+class ThreadPool::Bell {
+ public:
+  Bell() { sem_init(&rings_, 0, 0); }
+  Bell(const Bell&) = delete;
+  Bell& operator=(const Bell&) = delete;
+  ~Bell() { sem_destroy(&rings_); }
+
+  void Ring() { sem_post(&rings_); }
+  void Await(bool may_poll) {
+    if (may_poll && polling_.Until([this] { return sem_trywait(&rings_) == 0; })) return;
+    while (sem_wait(&rings_) != 0) {
+    }
+    if (may_poll) polling_.OnWoken();
+  }
+
+ private:
+  sem_t rings_{};
+  Polling polling_;
+};
+
 ThreadPool::ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Urgency urgency)
     : runtime_(runtime), name_(std::move(name)), max_threads_(max_threads), urgency_(urgency) {}
+
+ThreadPool::~ThreadPool() { Stop(); }
 
 void ThreadPool::Stop() {
   std::deque<Job> dropped;
@@ -26,7 +51,7 @@ void ThreadPool::Stop() {
     stopping_ = true;
     dropped.swap(jobs_);
   }
-  changed_.notify_all();
+  for (const std::unique_ptr<Bell>& bell : bells_) bell->Ring();
   for (std::thread& thread : std::exchange(threads_, {})) thread.join();
 }
 
@@ -34,11 +59,16 @@ void ThreadPool::Submit(Callback work, Callback done) {
   std::unique_lock lock(mutex_);
   if (stopping_) return;
   jobs_.push_back({std::move(work), std::move(done)});
-  has_jobs_ = true;
-  const std::size_t wanted = std::min(busy_since_.size() + jobs_.size(), max_threads_);
-  if (threads_.size() < wanted) threads_.emplace_back([this] { Serve(); });
-  lock.unlock();
-  changed_.notify_one();
+  if (!idle_.empty()) {
+    Bell* const bell = idle_.back();
+    idle_.pop_back();
+    lock.unlock();
+    return bell->Ring();
+  }
+  if (threads_.size() < std::min(busy_since_.size() + jobs_.size(), max_threads_)) {
+    Bell* const bell = bells_.emplace_back(std::make_unique<Bell>()).get();
+    threads_.emplace_back([this, bell] { Serve(*bell); });
+  }
 }
 
 Duration ThreadPool::OldestWork() const {
@@ -48,30 +78,32 @@ Duration ThreadPool::OldestWork() const {
                                               busy_since_.front());
 }
 
-void ThreadPool::Serve() {
+void ThreadPool::Serve(Bell& bell) {
   BeginThread(name_);
   const sched_param none{};
   if (urgency_ == Urgency::kBackground) pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
 
-  const bool critical = urgency_ == Urgency::kCritical;
-  for (Polling polling;;) {
-    const bool in_vain =
-        critical && runtime_.may_poll() && !polling.Until([this] { return has_jobs_.load(); });
+  for (bool idle = false;;) {
+    if (idle) bell.Await(urgency_ == Urgency::kCritical && runtime_.may_poll());
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return stopping_ || !jobs_.empty(); });
     if (stopping_) return;
+    const auto look_for_work = [&] {
+      idle = jobs_.empty();
+      if (idle) idle_.push_back(&bell);
+    };
+    look_for_work();
+    if (idle) continue;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
-    has_jobs_ = !jobs_.empty();
     const auto began = busy_since_.emplace_back(std::chrono::steady_clock::now());
     lock.unlock();
 
-    if (in_vain) polling.OnWoken();
     job.work();
 
     // Idle before the loop hears of it, or a job that follows this one would start a new thread.
     lock.lock();
     busy_since_.erase(std::ranges::find(busy_since_, began));
+    look_for_work();
     lock.unlock();
     runtime_.Post([job = std::move(job)] { job.done(); });
   }

@@ -2,13 +2,12 @@
 // idle process has none.
 #pragma once
 
-#include <atomic>
 #include <chrono>
-#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -34,7 +33,7 @@ class ThreadPool {
   using Callback = std::function<void()>;
 
   ThreadPool(Runtime& runtime, std::string name, std::size_t max_threads, Urgency urgency);
-  ~ThreadPool() { Stop(); }
+  ~ThreadPool();
 
   // Waits for the work that has started. The rest is dropped, as is any submitted later.
   void Stop();
@@ -62,7 +61,9 @@ class ThreadPool {
     Callback done;
   };
 
-  void Serve();
+  class Bell;
+
+  void Serve(Bell& bell);
 
   Runtime& runtime_;
   const std::string name_;
@@ -71,9 +72,10 @@ class ThreadPool {
   std::vector<std::thread> threads_;
 
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
+  std::vector<std::unique_ptr<Bell>> bells_;  // One for each thread.
+  // The last is called first: it may still be polling, and its cache is warm.
+  std::vector<Bell*> idle_;
   std::deque<Job> jobs_;
-  std::atomic<bool> has_jobs_ = false;                             // For a thread that polls.
   std::vector<std::chrono::steady_clock::time_point> busy_since_;  // The earliest first.
   bool stopping_ = false;
 };

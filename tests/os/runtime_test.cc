@@ -1,7 +1,9 @@
 #include "os/runtime.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <csignal>
 #include <map>
 #include <set>
@@ -117,6 +119,40 @@ TEST(ThreadPool, WorkInSequenceNeedsOneThreadAndIsDestroyedOnTheLoop) {
   EXPECT_EQ(workers.size(), 1);
   EXPECT_FALSE(workers.contains(std::this_thread::get_id()));
   EXPECT_THAT(destroyers, ElementsAre(std::this_thread::get_id()));
+}
+
+// A signal's handler keeps an idle thread from running, as a busy core would.
+TEST(ThreadPool, SubmittingDoesNotWaitForAThreadThatCannotRun) {
+  static std::atomic<bool> held;
+  static std::atomic<bool> released;
+  released = false;
+  const auto before = std::signal(SIGUSR1, [](int /*signal*/) {
+    held = true;
+    for (int ms = 0; ms < 20'000 && !released; ++ms) poll(nullptr, 0, 1);
+    held = false;
+  });
+  {
+    Runtime runtime;
+    ThreadPool& pool = runtime.AddPool("test", 8);
+    const pthread_t thread = runtime.Run(pool.Await([] {
+      sigset_t none;
+      sigemptyset(&none);
+      pthread_sigmask(SIG_SETMASK, &none, nullptr);
+      return pthread_self();
+    }));
+    std::this_thread::sleep_for(50ms);  // If it is not yet asleep, the test is only weaker.
+    pthread_kill(thread, SIGUSR1);
+    while (!held) std::this_thread::yield();
+
+    pool.Submit([] {}, [] {});  // This one is meant for that thread.
+    for (int i = 0; i < 20; ++i) {
+      pool.Submit([] {}, [] {});
+      std::this_thread::sleep_for(1ms);
+    }
+    EXPECT_TRUE(held);
+    released = true;
+  }
+  std::ignore = std::signal(SIGUSR1, before);
 }
 
 TEST(StopSignals, ReportTheSignal) {

@@ -12,7 +12,8 @@ from pathlib import Path
 from ...local_cluster import wait_until
 from ..harness import BenchmarkError
 
-SAMPLES_A_SECOND = 2999
+# A sample is dear in a virtual machine: six times as many doubled a busy fleet's median.
+SAMPLES_A_SECOND = 499
 
 
 @dataclass(frozen=True)
