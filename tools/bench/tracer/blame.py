@@ -53,15 +53,20 @@ class Timeline(Generic[S]):
                 if (length := min(end, span.end) - max(start, span.start)) > 0}
 
 
+def kernel_call(stack: list[str]) -> str | None:
+    if any("page_fault" in frame for frame in stack):
+        return "page fault"
+    return next((found[1] for frame in stack if (found := re.match(r"__\w+?_sys_(\w+)", frame))),
+                None)
+
+
 def place_of(stack: list[str]) -> str:
     """The outermost function that is not the loop's own, and what it had the kernel do."""
     ours = [name for frame in stack if (found := re.search(r"neap::[\w:() ]+", frame))
             and not PLUMBING.match(name := found[0])] or stack[:1] or ["?"]
     name = "::".join(re.sub(r"\(anonymous namespace\)::|neap::|\(.*", "", ours[-1]).split("::")[:3])
-    calls = [found[1] for frame in stack if (found := re.match(r"__\w+?_sys_(\w+)", frame))]
-    if "asm_exc_page_fault" in stack:
-        return "page faults"
-    return f"{name} ({calls[0]})" if calls else name
+    call = kernel_call(stack)
+    return f"{name} ({call})" if call else name
 
 
 def device_work(event: Event) -> str:
@@ -123,7 +128,7 @@ def holds_in(recording: Recording) -> list[Hold]:
         return "loop" if event.thread == event.pid else \
             "commit" if event.thread in committers else "desk"
 
-    def waker(event: Event) -> str:
+    def rival(event: Event) -> str:
         name = re.split(r"[/:]", event.detail)[0]
         return "an idle core" if name == "swapper" else name
 
@@ -131,8 +136,9 @@ def holds_in(recording: Recording) -> list[Hold]:
     blocked = [event for event in of_kind["blocked"] if role(event) == "loop"]
     turns = [turn for turn in of_kind["turn"] if role(turn) == "loop"]
     return [
-        *(Hold(one.start, one.end, f"{role(one)} queued behind {waker(one)}") for one in queued),
-        *(Hold(one.start, one.end, f"loop blocked on {waker(one)}") for one in blocked),
+        *(Hold(one.start, one.end, f"{role(one)} queued behind {rival(one)}") for one in queued),
+        *(Hold(one.start, one.end, f"loop blocked in {kernel_call(one.detail.split())}")
+          for one in blocked),
         *turn_holds(turns, Timeline(queued + blocked), recording.samples),
         *commit_holds(of_kind["commit"], Timeline(of_kind["device"]), Timeline(queued))]
 

@@ -1,11 +1,12 @@
 """Runs bpftrace and perf beside a load, and reads what they saw."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -41,8 +42,8 @@ class Recording:
     samples: list[Sample] = field(default_factory=list)
 
 
-def parse_events(lines: Iterable[str]) -> Iterator[Event]:
-    for line in lines:
+def parse_events(text: str) -> Iterator[Event]:
+    for line in re.sub(r"\n\s+", " ", text).splitlines():
         if line.startswith("Lost"):
             raise BenchmarkError(f"bpftrace could not keep up: {line}")
         words = line.rstrip().split(maxsplit=5)
@@ -96,7 +97,7 @@ def recording(hosts: list[int], clients: list[int]) -> Iterator[Recording]:
                     "-F", SAMPLES_A_SECOND, "-k", "monotonic", "-o", samples,
                     "-t", ",".join(map(str, hosts))):
                 yield made
-        made.events += parse_events(events.read_text().splitlines())
+        made.events += parse_events(events.read_text())
         made.samples += parse_samples(subprocess.run(
             ["perf", "script", "--no-inline", "-F", "tid,time,ip,sym", "-i", samples],
             check=True, capture_output=True, text=True).stdout)
