@@ -129,15 +129,16 @@ TEST_F(NarrowForwarding, ALongRoundTripAloneDoesNotNarrowALink) {
   }
   Tenant client(cluster_, laptop_, 1);
   ASSERT_EQ(cluster_.Do(0, {"SET", "k", value}), "OK");
-  const auto time_get = [&](Format format) {
-    cluster_.machine(0).runtime().set_format(format);
+  const auto cost_of_its_size = [&](Tenant& through) {
     const Instant began = world_.WallTime();
-    EXPECT_TRUE(client.Do({"GET", "k"}) == value);
-    return world_.WallTime() - began;
+    EXPECT_EQ(through.Do({"GET", "absent"}), "(nil)");
+    const Instant between = world_.WallTime();
+    EXPECT_TRUE(through.Do({"GET", "k"}) == value);
+    return (world_.WallTime() - between) - (between - began);
   };
-  const Duration whole = time_get(Format::kV4);
-  // The window must double six times.
-  EXPECT_LT(time_get(Format::kV5), whole + (7 * 80ms));
+  Tenant direct(cluster_, laptop_, 0);
+  // It crosses two links, and the window must double six times.
+  EXPECT_LT(cost_of_its_size(client), (2 * cost_of_its_size(direct)) + (7 * 80ms));
 }
 
 }  // namespace
