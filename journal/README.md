@@ -84,6 +84,7 @@ The [manual](../README.md#manual) has the current ones.
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
 | [Three benchmarks](wide-mixed-cold.md) | Derive each key's contents from two counts, so that every answer is known | Baselines for every family of commands, a realistic mix and cold data |
 | [The tail of a mixed fleet](mixed-tail.md) | Let slices grow with the neighbours' work, and poll rather than sleep when busy | 2.5 to 3 times the rate of a reading mix with p99 under 10 ms, and under twice that of a writing one |
+| [Tracing the tail](tracing-the-tail.md) | Trace from the kernel; wake threads without waiting for them; build from a profile | About a sixth off the main job's write p99. The target for rewrites is still missed |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
 
 ## Operating
