@@ -17,6 +17,7 @@ from .load import PASSWORD, Dataset, Ingredient, Load, load_on, tenant_names
 
 TENANTS = 24
 SECONDS = 3
+CLUSTER_FLAGS: list[list[str]] = [[], ["--tls", "--cache", "8MiB"]]
 
 PROFILES = Dataset("profile", 60_000, 20, 1500)
 TOKENS = Dataset("token", 20_000, 24, 64, ttl_s=3600)
@@ -102,7 +103,7 @@ def main() -> None:
     arguments = parser.parse_args()
     build = arguments.build.resolve()
     with tempfile.TemporaryDirectory(dir=build) as raw:
-        for flags in [[], ["--tls", "--cache", "8MiB"]]:
+        for flags in CLUSTER_FLAGS:
             progress(f"training a cluster with {' '.join(flags) or 'the defaults'}")
             train(Setting(build, build, arguments.port, seed=977), Path(raw), *flags)
         subprocess.run(["llvm-profdata-19", "merge", "-o", arguments.profile, raw], check=True)
