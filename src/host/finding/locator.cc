@@ -14,6 +14,7 @@ constexpr Duration kLookupLimit = 1s;
 constexpr Duration kLookupPause = 500ms;
 constexpr Duration kMemberLimit = 100ms;
 constexpr Duration kCatalogRest = 2s;
+constexpr Duration kSlownessLasts = 10s;
 constexpr std::size_t kHostsAtOnce = 64;
 constexpr Duration kPatiencePerNode = 10ms;
 constexpr std::size_t kMostRoutes = 50'000;
@@ -149,7 +150,7 @@ Task<Result<catalog::Database>> Locator::AskCatalog(std::string name,
   NoteAsked();
   if (routes_.contains(name)) relay_.NoteFruitless();
   absence_.Prepare();
-  Result<catalog::Database> record = co_await catalog_.FindLatest(name);
+  Result<catalog::Database> record = co_await NoteIfLate(catalog_.FindLatest(name));
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
     relay_.NoteFruitless();
@@ -176,6 +177,20 @@ Duration Locator::SearchPatience() const {
 bool Locator::CatalogGivenUp() const {
   const Uptime now = context_.runtime.Now();
   return now - unanswered_since_.value_or(now) >= SearchPatience();
+}
+
+// A search calls every host. If each made one whenever the catalog was late, a large fleet would
+// have no time for anything else.
+bool Locator::CatalogOnlySlow() const {
+  return context_.runtime.Now() < slow_until_ && !CatalogGivenUp();
+}
+
+Task<Result<catalog::Database>> Locator::NoteIfLate(Task<Result<catalog::Database>> lookup) {
+  const Uptime asked = context_.runtime.Now();
+  Result<catalog::Database> record = co_await lookup;
+  const Uptime now = context_.runtime.Now();
+  if (record && now - asked >= kLookupPause) slow_until_ = now + kSlownessLasts;
+  co_return record;
 }
 
 Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::string name,
@@ -222,6 +237,7 @@ Task<std::optional<catalog::Database>> Locator::AskAllHosts(std::string name, Wa
 
 Task<std::optional<catalog::Database>> Locator::AskAround(std::string name) {
   if (auto found = co_await AskController(name)) co_return found;
+  if (CatalogOnlySlow()) co_return std::nullopt;
   co_return co_await AskAllHosts(std::move(name), Any);
 }
 
@@ -232,13 +248,9 @@ Task<> Locator::Refresh(std::shared_ptr<Route> route) {
     route->looked_up = runtime.Now();
     NoteAsked();
     relay_.NoteFruitless();
-    const Result<catalog::Database> record =
-        co_await io::WithTimeout(runtime, kLookupPause, catalog_.Get(route->record.id));
-    if (record || record.error().kind == ErrorKind::kNotFound) unanswered_since_.reset();
-    if (record) {
-      route->Learn(*record);
-      co_return;
-    }
+    const Promise<Result<catalog::Database>> answer;
+    scope_.Spawn(Fulfil(Reread(route), answer));
+    if (co_await io::WithTimeout(runtime, kLookupPause, answer.Get())) co_return;
     refresh_after_ = runtime.Now() + kCatalogRest;
   }
   // A member is told of changes by the others, unless they have erased the database.
@@ -248,13 +260,21 @@ Task<> Locator::Refresh(std::shared_ptr<Route> route) {
   }
 }
 
+// It goes on if its caller stops waiting, since a late answer is as good.
+Task<Result<catalog::Database>> Locator::Reread(std::shared_ptr<Route> route) {
+  Result<catalog::Database> record = co_await NoteIfLate(catalog_.Get(route->record.id));
+  if (record || record.error().kind == ErrorKind::kNotFound) unanswered_since_.reset();
+  if (record) route->Learn(*record);
+  co_return record;
+}
+
 Task<> Locator::Seek(std::shared_ptr<Route> route) {
   const catalog::Database known = route->record;
   const Wanted same = [&known](const auto& record) { return record.id == known.id; };
   const std::vector<NodeName> members = catalog::Members(known);
   const Answers of_members = co_await AskHosts(members, known.name, same);
   std::optional<catalog::Database> found = of_members.newest;
-  if (!found) found = co_await AskAllHosts(known.name, same);
+  if (!found && !CatalogOnlySlow()) found = co_await AskAllHosts(known.name, same);
   std::optional<catalog::Database> namesake;
   if (found) {
     route->Learn(*found);

@@ -69,6 +69,7 @@ class Locator {
   Task<Result<catalog::Database>> AskMember(std::string name);
   Task<Result<std::shared_ptr<Route>>> Look(std::string name);
   Task<Result<std::shared_ptr<Route>>> FindNamesake(std::string name);
+  Task<Result<catalog::Database>> Reread(std::shared_ptr<Route> route);
   Task<> Seek(std::shared_ptr<Route> route);
   [[nodiscard]] Result<std::shared_ptr<Route>> Remember(const catalog::Database& record,
                                                         bool from_catalog = false);
@@ -77,6 +78,8 @@ class Locator {
   Task<Result<catalog::Database>> AskCatalog(std::string name, std::shared_ptr<bool> lacked);
   [[nodiscard]] Duration SearchPatience() const;
   [[nodiscard]] bool CatalogGivenUp() const;
+  [[nodiscard]] bool CatalogOnlySlow() const;
+  Task<Result<catalog::Database>> NoteIfLate(Task<Result<catalog::Database>> lookup);
   Task<Answers> AskHosts(std::vector<NodeName> hosts, std::string name, Wanted wanted);
   Task<std::optional<catalog::Database>> AskController(std::string name);
   Task<std::optional<catalog::Database>> AskAllHosts(std::string name, Wanted wanted);
@@ -94,6 +97,7 @@ class Locator {
   Uptime look_after_{};
   Uptime refresh_after_{};
   Uptime ask_controller_after_{};
+  Uptime slow_until_{};
   std::optional<Uptime> unanswered_since_;
   // Anyone can ask for a name that does not exist, and every host would then be asked.
   Semaphore searches_{4};
