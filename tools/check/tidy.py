@@ -1,17 +1,23 @@
 """Runs clang-tidy on the C++ that has changed since a commit. The build must be up to date.
 
-A header is checked through one source that includes it.
+A header is checked through one source that includes it. A source that has passed on this machine is
+not checked again until it, its command or something that it reads has changed.
 """
 
 import argparse
+import functools
+import hashlib
+import json
 import os
-import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 FOLDERS = ("src", "tests", "tools")
+TIDY = "clang-tidy-19"
+PASSED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "neap" / "tidy"
 
 
 def output(*command: str | Path) -> str:
@@ -43,20 +49,47 @@ def choose(changed: set[str], read: dict[str, set[str]]) -> set[str]:
     return chosen
 
 
+@functools.cache
+def digest(name: str) -> str:
+    return hashlib.sha256((ROOT / name).read_bytes()).hexdigest()
+
+
+def check(source: str, build: Path, inputs: list[str]) -> bool:
+    mark = PASSED / hashlib.sha256(json.dumps(inputs).encode()).hexdigest()
+    if mark.exists():
+        return True
+    done = subprocess.run([TIDY, "-quiet", "-p", build, source], cwd=ROOT, text=True,
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+    if done.returncode != 0:
+        print(f"{source}:\n{done.stdout}", flush=True)
+        return False
+    mark.touch()
+    return True
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--since", help="a commit; without one, everything is checked")
     parser.add_argument("--build", type=Path, default=ROOT / "build")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
-    patterns = [f"{folder}/" for folder in FOLDERS]
-    if options.since:
-        sources = choose(changed_since(options.since), files_of_sources(options.build.resolve()))
-        patterns = [re.escape(source) + "$" for source in sorted(sources)]
-    if not patterns:
-        return 0
-    return subprocess.call(["run-clang-tidy-19", "-quiet", "-p", options.build, f"-j{options.jobs}",
-                            *(f"^{re.escape(str(ROOT))}/{one}" for one in patterns)])
+    build = options.build.resolve()
+    read = files_of_sources(build)
+    commands = {os.path.relpath(entry["file"], ROOT): entry["command"].replace(str(ROOT), "")
+                for entry in json.loads((build / "compile_commands.json").read_text())}
+    sources = choose(changed_since(options.since), read) if options.since else set(read)
+    sources &= commands.keys()
+    rules = [output(TIDY, "--version"),
+             *map(digest, output("git", "ls-files", "*.clang-tidy").split())]
+    PASSED.mkdir(parents=True, exist_ok=True)
+
+    def passes(source: str) -> bool:
+        return check(source, build, [*rules, commands[source], *sorted(map(digest, read[source]))])
+
+    with ThreadPoolExecutor(options.jobs) as pool:
+        failed = list(pool.map(passes, sorted(sources))).count(False)
+    print(f"clang-tidy failed on {failed} of {len(sources)} sources")
+    return 1 if failed else 0
 
 
 if __name__ == "__main__":
