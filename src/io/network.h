@@ -18,6 +18,8 @@
 
 namespace neap::io {
 
+class Loops;
+
 // Destroying a stream closes it and ends its callbacks, and may be done from inside one of them.
 // Bytes already written are still sent, for a short while. No method calls back before it returns.
 class Stream {
@@ -72,7 +74,7 @@ class Stream {
   virtual void Abort() {}
 
   // For a stream that has received something, from a network that opens annexes. Once detached it
-  // belongs to no loop and calls nobody back. It is attached on an annex, or with null on the main
+  // belongs to no loop and calls nobody back. It is attached on an annex, or with null on its own
   // loop, and must then be started again.
   virtual void Detach() { NEAP_CHECK(false); }
   virtual void Attach(Annex* /*annex*/) { NEAP_CHECK(false); }
@@ -103,6 +105,11 @@ class Network {
                                               const std::optional<std::string>& /*authorities*/) {
     return Dial(address, Audience::kTenants);
   }
+
+  // So many further loops, each with a thread. A node has one such set at most.
+  virtual Result<std::unique_ptr<Loops>> OpenLoops(std::size_t count) = 0;
+  // For io::Move. Attaches a stream that was detached on another of the node's loops.
+  virtual void Adopt(Stream& stream) = 0;
 
   // A further loop that its streams can move to.
   virtual Result<std::unique_ptr<Annex>> OpenAnnex() {

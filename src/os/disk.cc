@@ -160,7 +160,7 @@ class File final : public io::File, public std::enable_shared_from_this<File> {
 
   static Task<Result<Bytes>> ReadPromptly(std::shared_ptr<File> self, std::uint64_t offset,
                                           std::size_t size) {
-    if (Tried tried = co_await self->ReadInRing(self->threads_.loop, offset, size)) {
+    if (Tried tried = co_await self->ReadInRing(self->threads_.loop.OfCaller(), offset, size)) {
       co_return *std::move(tried);
     }
     co_return co_await self->ReadOnThread(offset, size, io::Lane::kRead);
@@ -379,7 +379,7 @@ class Disk final : public io::Disk {
   }
 
   Task<std::vector<Result<std::string>>> ReadFiles(std::vector<std::string> paths) override {
-    return threads_.read.Await([root = locked_.root, paths = std::move(paths)] {
+    return threads_.read.Await([root = this->root(), paths = std::move(paths)] {
       std::vector<Result<std::string>> contents;
       contents.reserve(paths.size());
       for (const std::string& path : paths) contents.push_back(root->Read(path));
@@ -388,33 +388,33 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> Rename(std::string from, std::string to) override {
-    return threads_.names.Await([root = locked_.root, from, to] { return root->Rename(from, to); });
+    return threads_.names.Await([root = this->root(), from, to] { return root->Rename(from, to); });
   }
 
   Task<Result<>> Link(std::string from, std::string to) override {
-    return threads_.names.Await([root = locked_.root, from, to] { return root->Link(from, to); });
+    return threads_.names.Await([root = this->root(), from, to] { return root->Link(from, to); });
   }
 
   Task<Result<>> Remove(std::string path) override {
-    return threads_.removals.Await([root = locked_.root, path] { return root->Remove(path); });
+    return threads_.removals.Await([root = this->root(), path] { return root->Remove(path); });
   }
 
   Task<Result<>> CreateFolder(std::string path) override {
     return threads_.names.Await(
-        [root = locked_.root, path] { return root->folder().Create(path); });
+        [root = this->root(), path] { return root->folder().Create(path); });
   }
 
   Task<Result<>> SyncFolder(std::string path) override {
-    return threads_.names.Await([root = locked_.root, path] { return root->folder().Sync(path); });
+    return threads_.names.Await([root = this->root(), path] { return root->folder().Sync(path); });
   }
 
   Task<Result<std::vector<io::FolderEntry>>> List(std::string path) override {
-    return threads_.bulk.Await([root = locked_.root, path] { return root->List(path); });
+    return threads_.bulk.Await([root = this->root(), path] { return root->List(path); });
   }
 
   Task<Result<io::DiskSpace>> Space() override {
     return threads_.names.Await(
-        [root = locked_.root->folder().path().native()]() -> Result<io::DiskSpace> {
+        [root = this->root()->folder().path().native()]() -> Result<io::DiskSpace> {
           struct statvfs status{};
           if (statvfs(root.c_str(), &status) != 0) return Refused("measure", root);
           return io::DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize,
@@ -430,12 +430,13 @@ class Disk final : public io::Disk {
   }
 
   Task<Result<>> CheckInPlace() override {
-    const Root root = locked_.root;
+    const Root root = this->root();
     auto remade = co_await threads_.read.Await([root, watched = watched_] {
       if (watched && root->CheckUnmixed())
         std::ignore = NoteWhetherReplaced(root->folder(), *watched);
       return Relocate(*root);
     });
+    const std::lock_guard lock(mutex_);
     if (root != locked_.root) co_return {};  // Another call has made it anew meanwhile.
     if (!remade) co_return Failure(remade.error());
     if (*remade) locked_ = std::move(**remade);
@@ -443,8 +444,13 @@ class Disk final : public io::Disk {
   }
 
  private:
+  [[nodiscard]] Root root() const {
+    const std::lock_guard lock(mutex_);
+    return locked_.root;
+  }
+
   Task<Result<std::shared_ptr<io::File>>> OpenFile(ThreadPool& pool, std::string path, int flags) {
-    return pool.Await([threads = threads_, root = locked_.root, path = std::move(path),
+    return pool.Await([threads = threads_, root = this->root(), path = std::move(path),
                        flags]() -> Result<std::shared_ptr<io::File>> {
       NEAP_LET(Custody::Opened file, root->Open(path, flags));
       return std::make_shared<File>(threads, std::move(file), root, path, flags == O_RDONLY);
@@ -452,6 +458,7 @@ class Disk final : public io::Disk {
   }
 
   const Threads threads_;
+  mutable std::mutex mutex_;
   Locked locked_;
   const std::optional<Subfolder> watched_;
 };

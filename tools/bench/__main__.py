@@ -25,6 +25,7 @@ from .idle import idle
 from .ingest import INGEST_CASES
 from .large_tenants import LARGE_TENANT_CASES
 from .limping import LIMPING_CASES
+from .log_port import LOG_PORT_CASES
 from .main_job import catch_up, main_job, restart, steady
 from .metrics_fleet import METRICS_FLEET_CASES
 from .metrics_retention import metrics_month, metrics_retention
@@ -36,7 +37,9 @@ from .partitions import PARTITION_CASES
 from .peak_faults import PEAK_FAULT_CASES
 from .rewrite import REWRITE_CASES
 from .serving import flood, gets, sets
+from .shards import SHARD_CASES
 from .shared_log import LOG_CASES
+from .traced import TRACED_CASES
 from .wide import wide
 from .width_operators import OPERATOR_CASES
 from .width_tenants import TENANT_CASES
@@ -58,6 +61,8 @@ CASES: dict[str, Case] = {
     "wide": wide,
     "archive": archive,
     **MIXED_CASES,
+    **SHARD_CASES,
+    **LOG_PORT_CASES,
     **COLD_CASES,
     **CORE_CASES,
     **CONFIRMING_CASES,
@@ -80,15 +85,16 @@ CASES: dict[str, Case] = {
     **TENANT_CASES,
     **NEIGHBOUR_CASES,
     **OPERATOR_CASES,
+    **TRACED_CASES,
 }
 
 GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*PEAK_FAULT_CASES],
           "mixed": [*MIXED_CASES], "cold": [*COLD_CASES], "pace": [*COPY_CASES],
-          "partitions": [*PARTITION_CASES],
+          "partitions": [*PARTITION_CASES], "shards": [*SHARD_CASES],
           "ingest": [*INGEST_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
-LONG = ["hour", "full-host"]  # These run only by name, and once.
+LONG = ["hour", "full-host", *TRACED_CASES]  # These run only by name, and once.
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | dict.fromkeys(LONG, 1)

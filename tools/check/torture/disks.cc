@@ -19,8 +19,7 @@ bool HasItsFiles(const Node& host, const replication::Context& folder) {
     const auto found = std::ranges::lower_bound(paths, prefix);
     return found != paths.end() && found->starts_with(prefix);
   };
-  return has("log/") &&
-         std::ranges::all_of(host.host->replicas().In(folder), [&](const auto& entry) {
+  return has("log/") && std::ranges::all_of(host.ReplicasIn(folder), [&](const auto& entry) {
            return std::ranges::all_of(
                entry.second->store().NeededFiles(), [&](const FileInfo& file) {
                  return has("files/" + files::NameOf<2>({static_cast<std::uint64_t>(entry.first),
