@@ -1,4 +1,4 @@
-# 23.130 and 23.131: slow disks and links at an interval of 20 minutes
+# 23.130, 23.131 and 27.70: slow disks and links at an interval of 20 minutes
 
 **Found by** a check of whether [11.12](11.12-late-beside-a-slow-host.md), 6.12, 10.21, 10.23 and 10.65 hold at the shortest interval that is promised.
 
@@ -31,20 +31,41 @@ Over three intervals, the worst lateness is now 32 s with the slow syncs, and no
 
 **Why the simulation missed it.** A figure that is unknown claims nothing, and no test had a fault that lasts for a whole interval of 20 minutes.
 
-## 23.131: the fourth row (open)
+## 23.131: the fourth row (fixed)
 
 **Cause.** Hosts that are equally slow take each other's places. For the first 31 minutes of the run nobody stepped aside, and the lateness stayed under 30 s. In the next nine, hosts gave way 12 times, each "since its disk adds" 80 to 120 ms, and the primary changed six times.
 
-`Gait::Judge` compares how far each host is above its own usual level. That level rises slowly and falls at once (`Gauge::BeginSpell`). So, by a reading of the code, once the hosts are used to their slow disks, what is left is noise, and one host's can be four times the others'.
+`Gait::Judge` compares how far each host is above its own usual level, which rises slowly. The first guess was that only noise is left in the end, and that one host's can be four times the others'.
+A trace showed otherwise. All three were 100 ms above their usual level. But once that level is near a host's fastest commits, its disk is no longer in doubt, and it stops measuring between writes. It then told its peers that it had no drag.
 
 Each change of primary stopped the rewrites. The worst began when the primary gave way. Its heir committed no rewrite in its 40 s, and flushed 120 files before it handed the database back. The first primary then took 30 s more, and flushed as many again. The worst lateness was 95 s.
 
-**A cure, not tried.** Hosts would tell each other their usual level too, in a new field of `AskDrag::Reply`. One would give way for its disk only if its whole level, and not only the excess, is well above its peers'.
-That changes when every slow host steps aside, so it needs the runs of `SlowHostTest` on real processes. The run with 0.5 to 1 s for each operation was not traced, and may have another cause.
+**Fix.** A host answers with at least its disks' present drag, and a quarter of the time that its last commits took. So a peer gives way only if it adds more to a write than a whole commit takes there. No message changes, so it works beside older hosts.
+
+**A second cause** showed on slower disks, where nobody stepped aside. Before its rewrite a slice takes in its part of the top, and it read a dozen top runs one after another. That was 10 s of each round of 25 s, and every rewrite waits for two rounds.
+A pressed database now reads them side by side.
+
+The worst lateness, where 65 s is allowed. These are single runs of seed 1, of at least two intervals.
+
+| each operation takes | before | with the first fix | with both |
+| --- | --- | --- | --- |
+| 100 to 200 ms | 92 s | 31 s | |
+| 200 to 400 ms | 75 s | 75 s | 39 s |
+| 300 to 600 ms | | 124 s | 72 s |
+| 0.5 to 1 s | 235 s | | 160 s |
+
+**Cost.** A host with a slow disk stays if its peers' commits take as long as its drag. A pressed database has up to 16 reads under way for each slice, where it had one. The bytes read and written are the same.
+
+## 27.70: the last two rows of that table (open)
+
+A purge still takes over 60 operations in a row: two or three rounds of the editor, the job, a checkpoint and the removal. At 0.5 to 1 s for each, that alone is 45 to 78 s.
+The peak of 160 s is a herd of 173 slices, which share the deadline that they got from the load.
+
+Keeping the disks unpaced for 120 s after a late job, in place of 3 s, changed nothing: 244 s against 235 s. Asking early by the time that rounds take was not tried at this interval.
 
 ## The exception in the promises must stay
 
 An interval of 8 s allows 5.4 s of lateness. A replica must store a rewrite's file, its edit and a checkpoint, and then remove the old file, one after another. At 2 s for a sync those alone take longer, and
 `AHostThatStaysSlow.ShouldAtAnIntervalOfSecondsToo` still fails. Asking earlier [did not cure 6.12](6.12-scattered-writes.md#still-open), and nothing foretells the first slow sync.
 
-**Tests.** `ALeaver.*`, and `LastingSlowness.*`, of which that of 23.131 is expected to fail. The others are the tests of `Crowded`, `SlowHostTest` and `CutFromThePool` at the shortest interval that is promised.
+**Tests.** `ALeaver.*`, and `LastingSlowness.*`, of which that of 27.70 is expected to fail. The others are the tests of `Crowded`, `SlowHostTest` and `CutFromThePool` at the shortest interval that is promised.

@@ -12,12 +12,25 @@
 namespace neap::engine {
 namespace {
 
+// A merge loads its layers one after another. Under a tall top on a slow disk, that would be most
+// of each round of the editor, for which every rewrite waits.
+Task<Result<>> LoadTogether(std::span<const table::MergingCursor::Layer> layers) {
+  constexpr std::size_t kAtOnce = 16;
+  const auto load = [layers](std::size_t i) -> Task<Result<>> {
+    if (layers[i].cursor->blocked()) co_return co_await layers[i].cursor->Load();
+    co_return {};
+  };
+  co_return co_await ForEach(layers.size(), kAtOnce, load);
+}
+
 // Runs can only be read on the loop, so it copies their entries.
-Task<Result<>> AddMerged(RunBuilder& builder, const Newer& newer, Meter& meter) {
+Task<Result<>> AddMerged(const Context& context, RunBuilder& builder, const Newer& newer) {
   NEAP_CO_TRY(co_await OpenAll(newer.runs));
   std::vector<table::MergingCursor::Layer> layers;
   layers.push_back({newer.excerpt.Scan(), &newer.deleted});
-  AddLayers(layers, newer.runs, newer.bounds.start, table::Contents::kKeysAndValues, meter);
+  AddLayers(layers, newer.runs, newer.bounds.start, table::Contents::kKeysAndValues,
+            context.chores);
+  if (context.Pressed()) NEAP_CO_TRY(co_await LoadTogether(layers));
   for (table::MergingCursor cursor(std::move(layers));; cursor.Next()) {
     if (cursor.blocked()) NEAP_CO_TRY(co_await cursor.Load());
     if (cursor.done() || !newer.bounds.EndsAfter(cursor.entry().key)) break;
@@ -84,7 +97,7 @@ Task<Result<Runs>> StackRun(const Context& context, Newer newer, Runs older, Ins
   co_await builder.ChooseSymbols(newer.excerpt, older);
   if (!newer.excerpt.deleted.empty()) newer.deleted = co_await TakeDeleted(runtime, newer.excerpt);
   NEAP_CO_TRY(co_await (newer.runs.empty() ? builder.AddAll(newer.excerpt)
-                                           : AddMerged(builder, newer, context.chores)));
+                                           : AddMerged(context, builder, newer)));
   table::RangeSet deleted = co_await JoinDeleted(runtime, std::move(newer.deleted), newer.runs);
   NEAP_CO_LET(RunRef run, co_await builder.Finish(std::move(deleted)));
   if (!run) co_return older;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "base/rare.h"
 #include "tests/host/cluster.h"
 #include "tests/host/shortest_interval.h"
 
@@ -84,11 +85,28 @@ TEST_F(LastingSlowness, NorDoRoundTripsOfTwoSeconds) {
   EXPECT_LT(WorstLateness(kN, 2s), schedule::Allowance(kN));
 }
 
-TEST_F(LastingSlowness, NorShouldDisksThatAllTakeATenthOfASecond) {
+// No host is better than another, however used to it they become.
+TEST_F(LastingSlowness, NorDoDisksThatAllTakeATenthOfASecond) {
+  const auto& stepped_aside = RarePaths().at("host: it stepped aside for being slow");
+  const std::uint64_t before = stepped_aside;
   Load(8000);
   SlowAllDisks(100ms);
-  const Duration late = WorstLateness(2 * kN, 8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 23.131", "bug 23.131");
+  EXPECT_LT(WorstLateness(2 * kN, 8s), schedule::Allowance(kN));
+  EXPECT_EQ(stepped_aside, before);
+}
+
+// Each slice takes in a dozen runs of the top before its rewrite.
+TEST_F(LastingSlowness, OrTwiceThat) {
+  Load(8000);
+  SlowAllDisks(200ms);
+  EXPECT_LT(WorstLateness(3 * kN / 2, 8s), schedule::Allowance(kN));
+}
+
+TEST_F(LastingSlowness, NorShouldDisksThatAllTakeHalfASecond) {
+  Load(8000);
+  SlowAllDisks(500ms);
+  const Duration late = WorstLateness(3 * kN / 2, 8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(kN)) << "bug 27.70", "bug 27.70");
 }
 
 TEST(ALeaver, ErasesItsReplicaInTimeThoughEveryRoundTripTakesFiveSeconds) {

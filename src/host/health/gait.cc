@@ -62,6 +62,13 @@ io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
   return {std::max(out.sent, sane(in.sent)), out.lost + sane(in.lost)};
 }
 
+// A disk that has been slow for long has little drag, and one that is not being timed has none.
+// Neither is a reason to prefer it. So a host answers with at least a share of this, and a peer
+// gives way only if it adds more to a write than a whole commit takes here.
+Duration LastCommitTime(const Gauge& commits, Uptime now, Duration lateness) {
+  return Beyond(commits.Level(now).value_or(commits.recent()), kTurnsWaited * lateness);
+}
+
 }  // namespace
 
 void Gait::Start(rpc::Handlers& handlers) {
@@ -75,8 +82,12 @@ void Gait::Start(rpc::Handlers& handlers) {
     if (ask.strained) trial_until_ = until;
     backlogs_.OnBlamed(ask.backlog);
     const Duration resending = SeveralLinksLose(&LossGauge::some) ? kResendDrag : 0us;
-    co_return AskDrag::Reply{std::max({total_.worst(), LossDrag(stalls_.worst()), resending}),
-                             Lateness(), lateness_.worst(), link.packets()};
+    Duration drag = std::max({total_.worst(), LossDrag(stalls_.worst()), resending});
+    for (const Disk& disk : disks_) {
+      const Duration commit = LastCommitTime(disk.commits, context_.runtime.Now(), Lateness());
+      drag = std::max({drag, DragOf(disk), commit / kTimesItsPeers});
+    }
+    co_return AskDrag::Reply{drag, Lateness(), lateness_.worst(), link.packets()};
   });
   scope_.Spawn(Run());
 }
