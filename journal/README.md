@@ -171,6 +171,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [A strict audit](strict-audit.md) | Call nothing held that was not exercised, and judge by the promised figures | 104 of 145 promises are tried, and the rest name their tests |
 | [The weakened promises](weakened-promises.md) | Read each exception again | A verdict on each of 22 |
 | [An ideal scheduler](ideal-scheduler.md) | Let it take over the runs that miss their aims | It meets them all, so those are bugs |
+| [Room for a crowd](room-for-a-crowd.md) | Try one formula for how early a wave goes | A third less lateness, but 2.5% of waste in one test, so it is a patch |
 | [What the journal had admitted](admitted-bugs.md) | Read each argument again, as one who doubts it | Three fixes |
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
