@@ -64,6 +64,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Old folders of etcd](etcd-old-folders.md) | A member has the others commit an entry before it starts, or else only the longest logs start | An old folder undoes no failover, for a second more at a restart of all |
 | [Two replicas at least](two-replicas-at-least.md) | Remove the mode with one replica, instead of guarding it again | Four ways to lose writes are gone, with 430 lines |
 | [Handshake storms](handshake-storms.md) | A timeout never throws away a dial | A fleet that comes back after a power loss, with TLS |
+| [Three loops in a large fleet](large-fleets.md) | A late answer buys no handshake and no election | `status` is right with 1,200 hosts |
 | [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
 | [Costs of a fleet](costs-of-a-fleet.md) | Gather failed logins, keep the list of nodes on disk, and watch in a ring | A restart lists as many keys as there are hosts, not their square |
 | [Knowing who is who](identity.md) | Folders, starts and peers prove whose they are | A mixed-up folder, name or address loses nothing |
@@ -80,10 +81,13 @@ The [manual](../README.md#manual) has the current ones.
 | [Busy queues](busy-queues.md) | The next workers wait at the primary | With hosts 3 ms apart, six to sixteen times the jobs, in Redis's order |
 | [Sharing a host](sharing-a-host.md) | Claim memory before taking it, and charge all work to one line | No flood passes a host's memory; beside `KEYS` a neighbour's p99 is 1.6 times, from 23 |
 | [Floods](floods.md) | Share large freed blocks among threads, and log a large write in parts | A flooded host peaks at about 500 MiB of its 736 |
+| [Shards](shards.md) | Divide a host's databases among loops, and let the callee route each message | 1.8 times the writing mix with six on each of three hosts. Off by default |
+| [Several loops on one disk](loops.md) | Ordered queues, a port to the one log, and room and pace that the main loop decides | Shards share a disk with no lock, at 0.4 µs for each message of a busy turn |
 | [The event loop](event-loop.md) | epoll directly, not Asio | One read buffer for all connections, and fewer system calls |
 | [What a request costs](requests.md) | Cache hot rows as well as blocks | Half as many GETs again when the cache is small |
 | [Three benchmarks](wide-mixed-cold.md) | Derive each key's contents from two counts, so that every answer is known | Baselines for every family of commands, a realistic mix and cold data |
 | [The tail of a mixed fleet](mixed-tail.md) | Let slices grow with the neighbours' work, and poll rather than sleep when busy | 2.5 to 3 times the rate of a reading mix with p99 under 10 ms, and under twice that of a writing one |
+| [Tracing the tail](tracing-the-tail.md) | Trace from the kernel; wake threads without waiting for them; build from a profile | About a sixth off the main job's write p99. The target for rewrites is still missed |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
 
 ## Operating
@@ -159,12 +163,13 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The drill at growing sizes](drill-at-size.md) | Time it on 75, 300 and 1,200 hosts of one machine | Creating slows as hosts are added, so only the smallest ended |
 | [The drill of version 0.1](drill-of-0.1.md) | 24,000 tenants on 250 machines, through a power loss | Nothing was lost, and the pool peaked at 1.83 times its average |
 | [Four questions for many machines](many-machines.md) | Rates, repair, the promises and costs, on separate machines | 8 primaries write 6.9 times as much as one |
+| [Where the time goes](where-the-time-goes.md), and [in full](where-the-time-goes-in-full.md) | The main job on 1,200 hosts, beside its limits | The machines mostly wait, for etcd |
 | [A newcomer's walk-through](walk-through.md) | Follow the manual as written, from a fresh clone and from the package | Four stumbles and four untrue statements mended |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |
 | [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md), [the last checks](last-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
 | [Checks of the roots: crowds](checks-of-the-roots-crowds.md), [the audit](checks-of-the-roots-audit.md) | New readers try each rule of 0.6, with thousands of clients, slow links and old disks | Losses in the new rules, before they were merged |
-| [Checks of the merged work](checks-of-the-merged-work.md) | Aim where the archive, rewinds and splits meet purges, salvage and rebuilds | A loss, a false claim and a wrong restore, all mended |
+| [Checks of the merged work](checks-of-the-merged-work.md) | Aim where the archive, rewinds and splits meet purges, salvage and rebuilds | A loss, two false claims and a wrong restore, all mended |
 | [Tests changed for 0.6](tests-changed-for-0.6.md) | A second reader sees each test that is replaced or removed | 12 overwritten tests came back, and lost scenes and assertions with them |
 | [Four bugs that were said to have no fix](limits-with-no-fix.md) | Read each argument as one who doubts it | Three stand. That for 12.120 falls |
 | [A quick CI](quick-ci.md) | Share builds, and move the long checks to a soak | The page has every run |

@@ -13,11 +13,26 @@
 #include <utility>
 #include <vector>
 
+#include "base/stretch.h"
 #include "files/errand.h"
 #include "files/stored_file.h"
 #include "io/runtime.h"
 
 namespace neap::files {
+
+struct Listed {
+  DbId db{};
+  FileId id{};
+  std::uint64_t size_bytes = 0;
+};
+
+// A sound file in the same data folder, which stays for as long as `keeper` does.
+struct LinkSource {
+  DbId db{};
+  FileId id{};
+  std::uint64_t size_bytes = 0;
+  std::shared_ptr<void> keeper;
+};
 
 class FileFolder {
  public:
@@ -39,7 +54,11 @@ class FileFolder {
   FileFolder& operator=(const FileFolder&) = delete;
   ~FileFolder();
 
-  Task<Result<std::vector<FileRef>>> Open();
+  // See FileStore.
+  Task<Result<std::vector<Listed>>> List();
+  [[nodiscard]] std::vector<FileRef> Adopt(const std::vector<Listed>& files, Stretch own);
+  [[nodiscard]] bool Owns(DbId db) const { return own_.Owns(db); }
+
   [[nodiscard]] io::Runtime& runtime() { return runtime_; }
   [[nodiscard]] Errands& errands() { return errands_; }
   [[nodiscard]] std::string PathOf(DbId db, FileId id) const;
@@ -75,7 +94,7 @@ class FileFolder {
   static void Drop(std::shared_ptr<Draft> draft);
 
   // See FileStore::Link.
-  Task<std::vector<FileRef>> Link(std::vector<FileRef> sources, DbId into, Instant floor);
+  Task<std::vector<FileRef>> Link(std::vector<LinkSource> sources, DbId into, Instant floor);
 
   Task<Result<std::shared_ptr<io::File>>> Descriptor(StoredFile& file);
   void Touch(StoredFile& file);
@@ -95,7 +114,7 @@ class FileFolder {
   Task<Result<>> Shield(std::shared_ptr<Draft> draft, Task<Result<>> work);
   Task<Result<>> CreateDraft(Draft& draft);
   Task<Result<>> NameDraft(Draft& draft, std::uint64_t size_bytes);
-  Task<> LinkAll(std::vector<FileRef> sources, DbId into, Instant floor,
+  Task<> LinkAll(std::vector<LinkSource> sources, DbId into, Instant floor,
                  Promise<std::vector<FileRef>> outcome);
   Task<Result<>> Sync();
   Task<> TellDamage(DbId db, FileId id);
@@ -107,6 +126,7 @@ class FileFolder {
   io::Disk& disk_;
   std::string path_;
   std::size_t max_open_files_;
+  Stretch own_;
 
   std::map<Key, std::shared_ptr<StoredFile>> files_;
   // Of those that have one. Every edit asks for the least, and a database may have many thousands.
