@@ -11,9 +11,10 @@ The scripts were made for this check, and are not in the project. The machine wa
 | [27.121](bugs/27.121-a-purge-that-forgot-a-rewind.md) | `purged_through` passed a value that a silent host still had | rewinds, and proofs |
 | [27.126](bugs/27.121-a-purge-that-forgot-a-rewind.md#27126-it-forgot-the-deadlines-too) | `purges` called a late database on time | rewinds, and deadlines |
 | [27.125](bugs/27.125-a-restore-across-a-salvage.md) | A restore was of no moment that ever was | the archive, and salvage |
+| [27.127](bugs/27.127-a-range-from-a-negative-offset.md) | A live import from Valkey could differ, and not say so | |
 | [27.122 to 27.124](bugs/27.121-a-purge-that-forgot-a-rewind.md#three-small-ones) | Too few replicas after a site's restore; no `last_proved` after a split; a needless new password | |
 
-All are fixed, and no release had them. Each was predicted from the code before it was run. No random fault found anything.
+All are fixed, and no release had them. All but 27.127 were predicted from the code before they were run. No random fault found anything.
 Four are of one kind: a rewind's copy has a new id, and a split's child a new record, so whatever goes by the record forgets the rest. Any new use of a record should ask what those two do to it.
 
 ## What held
@@ -38,5 +39,5 @@ Partitions have different followers, so pausing those of one stops only that one
 ## Limits that were seen, and left
 
 - After a loss of the catalog, a rewind from before it can't be undone. The manual now says so.
-- By reading, `db set --replicas` that is killed between two partitions leaves the later ones as they were, until it is run again.
-- `ZRANGESTORE` with a negative offset stores nothing, as in Redis 7.0, where Valkey 9.1 stores members. So a live import of that command from Valkey would differ, and not say so.
+- By reading, `db set --replicas` that is killed between two partitions leaves the later ones as they were, until it is run again. The manual now says so.
+- By reading, the `purged_through` of one partition covers only its own files. After a split its parent's may hold its keys too, so only the whole's figure answers for a key.

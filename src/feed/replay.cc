@@ -52,6 +52,10 @@ bool StoresByChance(redis::Args args) {
     return std::ranges::any_of(args.subspan(2), [=](auto word) { return IsWord(word, option); });
   };
   if (IsWord(args[0], "sort")) return has("by") && has("alpha") && has("store");
+  // From a negative offset Redis 7.0 stores nothing, and Valkey 9.1 may store members.
+  for (std::size_t i = 5; i + 1 < args.size() && IsWord(args[0], "zrangestore"); ++i) {
+    if (IsWord(args[i], "limit") && args[i + 1].starts_with('-')) return true;
+  }
   return IsAny(args[0], {"georadius", "georadiusbymember", "geosearchstore"}) && has("count");
 }
 

@@ -233,6 +233,17 @@ TEST_F(LiveImport, StopsAtASortThatMayBreakTiesInAnotherWay) {
   ExpectStopped("SORT, in a form that may store another result");
 }
 
+// Bug 27.127.
+TEST_F(LiveImport, StopsAtARangeThatIsStoredFromANegativeOffset) {
+  Must(Import());
+  source_.Send({"ZRANGESTORE", "limit", "scores", "0", "9", "BYSCORE", "LIMIT", "0", "-1"});
+  source_.Send({"SET", "between", "them"});
+  world().RunFor(2s);
+  EXPECT_FALSE(Imported().live_import->stopped);
+  source_.Send({"ZRANGESTORE", "some", "scores", "0", "9", "BYSCORE", "LIMIT", "-2", "5"});
+  ExpectStopped("ZRANGESTORE, in a form that may store another result");
+}
+
 TEST_F(LiveImport, StopsIfTheSourceRestarts) {
   Must(Import());
   source_.Restart();
