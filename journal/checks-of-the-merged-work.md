@@ -32,7 +32,7 @@ Four are of one kind: a rewind's copy has a new id, and a split's child a new re
 | before `upgrade --finish` | Each new operator's command, on a cluster from 0.5; a backup of format 6; a file with expiring fields | each was refused, but for plain imports and exports |
 | accepting a loss | A restore of the writes that it gave up | a gap, whose error names the moment that has them |
 
-Five more chains ended on keys that differed from Valkey's. In two, Neap had just taken an `LREM` of the least integer, which Valkey refuses. Three differed in sorted sets: one by 27.127's command, and two were not traced.
+Five more chains ended on keys that differed from Valkey's. In two, Neap had just taken an `LREM` of the least integer, which Valkey refuses. Three differed in sorted sets: one by 27.127's command, and two by a score of `0x10`, which Neap takes and Valkey refuses.
 Commands with such odd arguments were then left out, and the stores that Valkey accepts were compared by themselves: see 27.127. One import did not begin, since its Valkey closed the connection.
 
 ## Tests without their fixes
