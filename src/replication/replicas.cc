@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rare.h"
 #include "catalog/layout.h"
 #include "catalog/splits.h"
@@ -24,7 +25,7 @@ Task<Result<>> OnceOpeningSticks(const Context& folder) {
   Uptime moved = folder.runtime.Now() - folder.stalled_for();
   while (folder.runtime.Now() - moved < kOpenLimit) {
     co_await io::Sleep(folder.runtime, kSilence);
-    const std::uint64_t now = folder.log.opening_progress();
+    const std::uint64_t now = folder.log.whole().opening_progress();
     if (std::exchange(progress, now) != now) moved = folder.runtime.Now();
   }
   co_return Fail(ErrorKind::kUnknown, "no answer in {:.3g} s", ToSeconds(kOpenLimit));
@@ -60,7 +61,7 @@ Task<bool> LackedByWholeCatalog(catalog::Catalog& catalog, DbId id) {
 
 Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limits limits)
     : limits_(limits),
-      commons_(std::move(services), [this] { return AllStalled(); }),
+      commons_(*this, std::move(services), [this] { return AllStalled(); }),
       context_(Furnish(shelves_, *this, commons_, folders, limits.log_bytes)),
       sessions_(context_.runtime, context_.links.clock(), ConditionsOf(shelves_),
                 [this] { return AllStalled(); }),
@@ -72,34 +73,48 @@ Replicas::Replicas(Services services, const std::vector<Storage>& folders, Limit
   for (const Storage& folder : folders) folder.files.set_detour(detour);
 }
 
-void Replicas::FollowCatalog() {
-  scope_.Spawn(context_.catalog.Follow(
-      context_.self, [this](DbId id, const catalog::Database* record) { OnRecord(id, record); },
-      [this] { OnListed(); }, [this] { return PrepareForListing(); }));
-}
-
 Task<Result<>> Replicas::Open() {
+  if (commons_.shards.several()) {
+    for (Shelf& shelf : shelves_) co_await shelf.ConnectShards();
+    for (const Context& folder : contexts()) {
+      if (folder.failure) ShareFailure(folder);
+    }
+  }
   std::vector<Task<Result<>>> openings;
   for (Shelf& shelf : shelves_) {
     if (shelf.context().failure) continue;
-    openings.push_back(shelves_.size() > 1 ? OpenOneOfSeveral(shelf) : shelf.Open());
+    openings.push_back(Open(shelf));
   }
   NEAP_CO_TRY(co_await AllSucceed(std::move(openings)));
   if (std::ranges::none_of(shelves_, &Shelf::opened)) co_return Failure(co_await failure_.Get());
-  SettleDoubles();
-  for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
-  unseen_ = unlisted_;
+  co_await commons_.shards.AskAll([](Replicas& shard) { shard.OnOpened(); });
   co_return {};
 }
 
-Task<Result<>> Replicas::OpenOneOfSeveral(Shelf& shelf) {
-  const Result<> opened = co_await WhenEither(shelf.Open(), OnceOpeningSticks(shelf.context()));
-  if (opened || !IsDisksFault(opened.error())) co_return opened;
+void Replicas::OnOpened() {
+  SettleDoubles();
+  for (const auto& [id, replica] : replicas_) unlisted_.insert(id);
+  unseen_ = unlisted_;
+}
+
+Task<Result<>> Replicas::Open(Shelf& shelf) {
+  const bool alone = shelves_.size() == 1;
+  const Result<> read = co_await (
+      alone ? shelf.Read() : WhenEither(shelf.Read(), OnceOpeningSticks(shelf.context())));
+  if (read) co_await shelf.Open();
+  if (read || alone || !IsDisksFault(read.error())) co_return read;
+  Abandon(shelf);
+  GiveUp(shelf.context(), read.error());
+  co_return {};
+}
+
+void Replicas::Abandon(Shelf& shelf) {
   shelf.Abandon();
   std::erase_if(replicas_,
                 [&](const auto& entry) { return &entry.second->context() == &shelf.context(); });
-  GiveUp(shelf.context(), opened.error());
-  co_return {};
+  commons_.shards.TellIfMain([folder = shelf.context().folder](Replicas& shard) {
+    shard.Abandon(shard.shelves_[folder]);
+  });
 }
 
 Task<Error> Replicas::Run(rpc::Handlers& handlers) {
@@ -147,6 +162,7 @@ std::vector<DbId> Replicas::ids() const {
 }
 
 Replica& Replicas::Ensure(DbId id, Context& folder) {
+  NEAP_CHECK(shards().Owns(id));
   std::shared_ptr<Replica>& replica = replicas_[id];
   if (!replica) replica = std::make_shared<Replica>(folder, id);
   return *replica;
@@ -154,6 +170,8 @@ Replica& Replicas::Ensure(DbId id, Context& folder) {
 
 Result<std::shared_ptr<Replica>> Replicas::Require(DbId id) const {
   if (const auto found = replicas_.find(id); found != replicas_.end()) return found->second;
+  if (!shards().Owns(id))
+    return Fail(ErrorKind::kUnavailable, "another shard of {} would have it", context_.self);
   return Fail(ErrorKind::kUnavailable, "{} has no replica of it", context_.self);
 }
 
@@ -163,7 +181,9 @@ void Replicas::SetCondition(bool Condition::* flag, bool value, Context* folder)
     if (folder != nullptr && folder != &context) continue;
     changed |= std::exchange(context.condition.*flag, value) != value;
   }
-  if (changed) Reconsider();
+  if (!changed) return;
+  Reconsider();
+  ShareFolders();
 }
 
 void Replicas::Reconsider() {
@@ -215,9 +235,18 @@ void Replicas::GiveUp(Context& folder, const Error& why) {
     if (shelves_.size() == 1) return;
   }
   Rare<"replication: one of several folders failed">();
-  spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
+  if (!folder.on_shard)
+    spdlog::error("doing without the data folder {}: {}", folder.path, why.message);
   folder.failure = why;
+  ShareFailure(folder);
   for (const auto& [id, replica] : In(folder)) replica->StandDown();
+}
+
+void Replicas::ShareFailure(const Context& folder) {
+  commons_.shards.TellIfMain(
+      [number = folder.folder, why = folder.failure.value_or(Error{})](Replicas& shard) {
+        shard.GiveUp(shard.shelves_[number].context(), why);
+      });
 }
 
 // A host with one folder falls silent instead.
@@ -303,6 +332,7 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
     if (sessions_.Find(channel) == nullptr) context_.links.Redial();
     sessions_.OnPing(channel, ping);
   });
+  handlers.On<ForShard>([](rpc::Channel&, ForShard) {});  // It has brought its channel here.
   handlers.On<Introduce>([this](rpc::Channel& channel, Introduce told) -> Task<Result<rpc::Done>> {
     if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
     co_return rpc::Done{};

@@ -6,14 +6,6 @@
 namespace neap::host {
 namespace {
 
-struct FindOutcome {
-  static constexpr rpc::Type kType = 111;
-  using Reply = Outcome;
-
-  DbId db{};
-  WriteTag tag;
-};
-
 // Version 0.5 sends it before a write that may be slow.
 struct WatchWrites {
   static constexpr rpc::Type kType = 112;
@@ -106,7 +98,7 @@ Task<Outcome> OutcomeFinder::Ask(NodeName host, DbId db, WriteTag tag) {
   for (io::Patience patience(context.runtime, 10ms, replication::kTick);;
        co_await patience.Pause()) {
     const Result<Outcome> outcome =
-        co_await (host == context.self
+        co_await (replicas_.IsHere(host, db)
                       ? FindHere(db, tag)
                       : context.links.Call(host, FindOutcome{db, tag}, replication::kRequestLimit));
     if (outcome) co_return *outcome;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "io/loop.h"
 #include "io/network.h"
 
 namespace neap::torture {
@@ -18,6 +19,10 @@ class Garbler final : public io::Network {
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override {
     return inner_.Dial(address, audience);
   }
+  Result<std::unique_ptr<io::Loops>> OpenLoops(std::size_t count) override {
+    return inner_.OpenLoops(count);
+  }
+  void Adopt(io::Stream& stream) override { inner_.Adopt(stream); }
 
  private:
   class Stream;
