@@ -54,3 +54,8 @@ Two costs still grow with the square of the fleet. Neither is a small change.
 
 - **A first start's watches.** Every node follows every node's record. At 1,200 hosts the start took 26 s, once.
 - **A host whose folders have changed lists the whole catalog.** A record names its former holders too, and is not filed under them. Listing only a host's own records would miss those, and purges would then claim too much.
+
+## Who dials in the storm
+
+The question, written before any machine was started: does the storm of 17.61 appear with 240 hosts on 160 cores and 6,000 connections, and if so, which code dials, and why?
+One machine can't give each of so many hosts even half a core. The program is built with a counter at each place that dials.
