@@ -5,6 +5,7 @@
 #include "base/rare.h"
 #include "control/messages.h"
 #include "host/api.h"
+#include "host/finding/hedges.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -15,6 +16,8 @@ constexpr Duration kLookupPause = 500ms;
 constexpr Duration kMemberLimit = 100ms;
 constexpr Duration kCatalogRest = 2s;
 constexpr Duration kSlownessLasts = 10s;
+// So that clients which retry at once do not keep a starting host busy.
+constexpr Duration kRefusalPause = 200ms;
 constexpr std::size_t kHostsAtOnce = 64;
 constexpr Duration kPatiencePerNode = 10ms;
 constexpr std::size_t kMostRoutes = 50'000;
@@ -102,9 +105,11 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
 Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
   io::Runtime& runtime = context_.runtime;
   bool absent = false;
-  if (runtime.Now() >= look_after_ || !CatalogGivenUp()) {
+  const Promise<Result<catalog::Database>> answer;
+  const Uptime deadline = runtime.Now() + replication::kRequestLimit;
+  const bool asked = runtime.Now() >= look_after_ || !CatalogGivenUp();
+  if (asked) {
     // It goes on if this stops waiting, since even a late answer shows that the catalog is there.
-    const Promise<Result<catalog::Database>> answer;
     const auto lacked = std::make_shared<bool>();
     scope_.Spawn(Fulfil(AskCatalog(name, lacked), answer));
     const Duration limit = std::clamp(SearchPatience(), kLookupLimit, replication::kRequestLimit);
@@ -131,6 +136,12 @@ Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
   if (!answers.newest && absent) co_return Fail(ErrorKind::kNotFound, "there is no such database");
   if (!answers.newest && CatalogGivenUp()) answers.newest = co_await AskAround(name);
   if (answers.newest) co_return Remember(*answers.newest);
+  if (asked && CatalogOnlySlow()) {
+    // Its client would only begin again at another host.
+    const Duration left = std::max(deadline - runtime.Now(), kMemberLimit);
+    if (const auto late = co_await io::WithTimeout(runtime, left, answer.Get()))
+      co_return Remember(*late, true);
+  }
   co_return NobodyKnows();
 }
 
@@ -171,7 +182,9 @@ void Locator::NoteAsked() {
 // each host did that whenever the catalog was slow, a busy fleet would grow busier.
 Duration Locator::SearchPatience() const {
   const std::size_t nodes = std::max(context_.directory.nodes().size(), kHostsAtOnce);
-  return static_cast<int>(nodes - kHostsAtOnce) * kPatiencePerNode;
+  const Duration patience = static_cast<int>(nodes - kHostsAtOnce) * kPatiencePerNode;
+  const bool slow = patience > 0s && context_.runtime.Now() < slow_until_;
+  return slow ? std::max(patience, kSlownessLasts) : patience;
 }
 
 bool Locator::CatalogGivenUp() const {
@@ -201,7 +214,8 @@ Task<Locator::Answers> Locator::AskHosts(std::vector<NodeName> hosts, std::strin
   for (auto host = hosts.begin(); host != hosts.end() && !answers.newest;) {
     std::vector<Task<Result<catalog::Database>>> calls;
     for (; host != hosts.end() && calls.size() < kHostsAtOnce; ++host) {
-      calls.push_back(context_.Call(*host, FindDatabase{name}, kLookupPause));
+      if (!CatalogOnlySlow() || MayAsk(context_, *host))
+        calls.push_back(AskForRecord(context_, *host, name, kLookupPause));
     }
     for (Result<catalog::Database>& found : co_await WhenAll(std::move(calls))) {
       if (found || found.error().kind == ErrorKind::kNotFound) ++answers.answered;
@@ -225,10 +239,22 @@ Task<std::optional<catalog::Database>> Locator::AskController(std::string name) 
   if (!hosts) ask_controller_after_ = context_.runtime.Now() + kCatalogRest;
   turn.reset();
   if (!hosts || hosts->empty()) co_return std::nullopt;
+  if (CatalogOnlySlow()) {
+    // It is most likely the primary, to which the login will need a link anyway.
+    Result<catalog::Database> record =
+        co_await context_.links.Call(hosts->front(), FindDatabase{name}, kLookupPause);
+    if (record && Any(*record)) co_return *std::move(record);
+  }
   co_return (co_await AskHosts(std::move(*hosts), std::move(name), Any)).newest;
 }
 
 Task<std::optional<catalog::Database>> Locator::AskAllHosts(std::string name, Wanted wanted) {
+  if (!context_.directory.ready()) {
+    // When the catalog comes back, it will have the whole fleet to answer.
+    slow_until_ = context_.runtime.Now() + kSlownessLasts;
+    co_await io::Sleep(context_.runtime, kRefusalPause);
+    co_return std::nullopt;
+  }
   Search::Outcome outcome = co_await search_.Find(name, wanted);
   if (outcome.untried.empty() || !CatalogGivenUp()) co_return outcome.newest;
   Rare<"host: every host was asked for a name">();
@@ -280,10 +306,10 @@ Task<> Locator::Seek(std::shared_ptr<Route> route) {
     route->Learn(*found);
     // Those that still have it may have missed its drop.
     const Wanted successor = [&known](const auto& record) { return Succeeds(record, known.id); };
-    if (of_members.newest && of_members.holders < of_members.answered) {
+    if (of_members.newest && of_members.holders < of_members.answered && !CatalogOnlySlow()) {
       namesake = co_await AskAllHosts(known.name, successor);
     }
-  } else if (of_members.answered == members.size()) {
+  } else if (of_members.answered == members.size() && !CatalogOnlySlow()) {
     namesake = co_await AskAllHosts(known.name, OtherThan(known.id));
   }
   if (namesake) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
-#include "host/api.h"
+#include "host/finding/hedges.h"
 #include "redis/limits.h"
 
 namespace neap::host {
@@ -127,8 +127,10 @@ Task<bool> Logins::AskPrimary(Route& route) {
 }
 
 Task<bool> Logins::Ask(NodeName host, Route& route) {
+  const bool needed = host == route.record.config.primary && !context_.links.all().contains(host);
+  if (!needed && !MayAsk(context_, host)) co_return false;
   const Result<catalog::Database> record =
-      co_await context_.Call(std::move(host), FindDatabase{route.record.name}, kAskLimit);
+      co_await AskForRecord(context_, std::move(host), route.record.name, kAskLimit);
   if (!record || record->id != route.record.id) co_return false;
   route.Learn(*record);
   co_return true;

@@ -6,6 +6,7 @@
 #include "catalog/partitions.h"
 #include "engine/demand.h"
 #include "host/api.h"
+#include "host/finding/hedges.h"
 #include "host/routing/forwarding.h"
 #include "host/routing/stored_bytes.h"
 #include "redis/batch_format.h"
@@ -467,10 +468,15 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
 // Every other try goes to some member, which may know of a new primary, or be it.
 NodeName Router::WhomToTry(const catalog::Database& record, const replication::Replica* replica,
                            std::size_t misses) const {
-  if (misses % 2 == 0 && !record.config.primary.empty()) return record.config.primary;
+  const NodeName& primary = record.config.primary;
+  if (misses % 2 == 0 && !primary.empty()) return primary;
   if (replica != nullptr && replica->campaigning()) return context_.self;  // It asks the others.
   const std::vector<NodeName> members = catalog::Members(record);
-  return members[misses / 2 % members.size()];
+  const NodeName& member = members[misses / 2 % members.size()];
+  if (primary.empty() || member == context_.self || context_.links.all().contains(member))
+    return member;
+  const bool awaited = JustDialled(primary) && !context_.links.all().at(primary)->refused();
+  return !awaited && MayLink(context_, member) ? member : primary;
 }
 
 // Thousands of requests that kept asking for their primaries would hold up the elections.
