@@ -59,3 +59,5 @@ Two costs still grow with the square of the fleet. Neither is a small change.
 
 The question, written before any machine was started: does the storm of 17.61 appear with 240 hosts on 160 cores and 6,000 connections, and if so, which code dials, and why?
 One machine can't give each of so many hosts even half a core. The program is built with a counter at each place that dials.
+
+The second question: with 240 hosts it died down by itself. Does it last with 480, and does the program with the fixes come back on the same machines?
