@@ -7,10 +7,10 @@ The ids are those of [the audit's list](../tools/check/promises/PROMISES.md). Ea
 | --- | --- | --- | --- | --- |
 | 1 | S6 | With one replica, every request needs etcd | must stay | [A cut-off original can't tell a clone from an outage of etcd](bugs/1.15-two-starts.md#giving-up-service-without-etcd), nor a clone itself from a reboot. Otherwise both answer, or every reboot needs an operator |
 | 2 | B4, P1 | Intervals under 20 minutes are excused on slow disks or links, or across a change of primary | must stay; **open: 11.12, 27.70** | [A purge takes several syncs in a row](bugs/23.130-slowness-at-twenty-minutes.md#the-exception-in-the-promises-must-stay), and on a slow disk an interval of seconds has no room for them. That shows a limit, but not that it is 20 minutes. Worse faults are late there too. `AHostThatStaysSlow.*`, `LastingSlowness.*` |
-| 3 | B4 | The pool is the one that `status` advises, and its workers are fast enough | must stay | The advised 1.2 and 1.8 times the load ask for less than the 2 that they replaced. [A worker that needs most of an interval for one slice](bugs/7.12-advised-pool.md#closing-it) can't be on time with one that is due. Nor can any scheduler bear [a sudden fall to any speed at all](bugs/8.52-long-jobs.md#a-least-speed-must-stay) |
+| 3 | B4 | The pool is the one that `status` advises, and its workers are fast enough | must stay; **open: 8.52** | The advised 1.2 and 1.8 times the load ask for less than the 2 that they replaced. [A worker that needs most of an interval for one slice](bugs/7.12-advised-pool.md#closing-it) can't be on time with one that is due. Lateness when workers suddenly become very slow is [8.52](bugs/8.52-long-jobs.md) |
 | 4 | B4 | A file whose keys have all expired goes with no rewrite | stays, and weakens nothing | [The file is gone by the deadline](bugs/7.12-advised-pool.md#slices-that-need-no-rewrite), and a rewrite would have had no output |
 | 5 | B4, B14 | Repeated waves may be 0.1 N late on a pool of 2, and have no bound if one holds over a third of the data | **open: 10.61** | The argument was false of the promised workload: [an ideal scheduler](ideal-scheduler.md) is on time for 1.5% of waste. `test_and_on_a_pool_of_twice_the_load`. Some limit on a wave's size must stay, by the bound of no. 16: waves of 45% every 1.5 N waste over 2% |
-| 6 | B4, B7, B10 | Open bugs break lateness, peak and waste | **open: 7.13, 7.14, 10.60** | [The ideal](ideal-scheduler.md) keeps the peak and the waste in each test of `test_schedule_limits.py`. New rules for [peaks](bugs/7.13-weakened-promises.md#a-third-try-for-05) and [waste](bugs/10.60-known-misses.md#another-try-for-05) failed |
+| 6 | B4, B7, B10 | Open bugs break lateness, peak and waste | **open: 7.13, 7.14, 10.60, 8.52** | [The ideal](ideal-scheduler.md) keeps the peak and the waste in each test of `test_schedule_limits.py`. New rules for [peaks](bugs/7.13-weakened-promises.md#a-third-try-for-05) and [waste](bugs/10.60-known-misses.md#another-try-for-05) failed |
 | 7 | C5 | With one clock, `purged_through` is unknown after a reboot | must stay | [A fast clock and a long stop leave the same disk as a right clock and a short one](one-clock.md#claims). To keep the figure would break P3 |
 | 8 | P1 | A damaged log that is set aside keeps deleted data, its neighbours' too | **open: 23.160** | What can be divided has been purged on time since 12.40, as `SetAsideLog.ANeighbourThatServesIsPurgedOnTime` shows. The waiting database's own bytes must stay, as its only copy. [Its neighbours' need not](bugs/23.160-a-log-that-cannot-be-divided.md) |
 | 9 | P1, P3 | Originals of copied folders, and unread folders, are only named, and `purged_through` ignores them | **won back** for P3 and a copied folder's original; the rest must stay | [12.8](bugs/12.8-the-original-of-a-copied-folder.md) is fixed: `AnUnreadFolder.CountsIfItsHostHasMovedToACopyUntilItIsGivenUp`. A whole machine's clone looks like its reboot, and is still excused. [A disk that went back and died looks like one that only died](unread-folders.md), which is still listed as 4.1 and 9.20. For P1, see no. 12 |

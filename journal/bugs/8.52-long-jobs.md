@@ -1,4 +1,4 @@
-# 8.52: a job that takes longer than the allowed lateness was late
+# 8.52: a job that takes longer than the allowed lateness was late (narrowed)
 
 **How it showed.** A review found that the promise on lateness had been given an exception for it. On simulated hosts, with a worker that takes 20 s for a database's one slice, every rewrite was 20 s late where 8 s is allowed.
 
@@ -86,36 +86,7 @@ Three things were added to what that work had:
 **Cost.** Under an interval of 9 hours, a database of less than 30 GiB has more slices: up to about 30, of 43 MiB or more at 20 minutes. Each new one costs half a rewrite to find its phase.
 `neap simulate` does not model this cut.
 
-## Below 2 MiB/s
+## What is still open
 
-That left a job late if it suddenly got less than 2 MiB/s: by 11.5 s in the test, where 8 s is allowed, although the worker could do all of the database's rewrites five times over.
-
-**Cause.** The low speed of 1 MiB/s was chosen to spare small databases, and had nothing to do with what they need. One of 5 MiB at an interval of 60 s needs a twelfth of it.
-
-**Fix.** The database's own average load now decides, down to 64 KiB/s and to slices of 1 MiB. A slice of 1 GiB needs 52 KiB/s at a week, so nothing changes at the default settings.
-
-Each option ran on simulated hosts, at an interval of 20 minutes, with values of 8 KiB of which about a tenth are overwritten in each interval. Bytes are all that the primary wrote in an interval, over the database's size.
-The first figure of a pair is for the first four intervals, with the load, and the second for the next four. These are single runs.
-
-| database | low speed | slices | files | bytes written | waste % |
-| --- | --- | --- | --- | --- | --- |
-| 32 MiB | 1 MiB/s, as before | 1 | 1 | 1.33, 1.08 | 2.2, 0.0 |
-| | **64 KiB/s** | 23 | 68 | 1.48, 1.10 | 16.9, 1.9 |
-| | its own load alone | 32 | 85 | 1.57, 1.09 | 11.8, 0.3 |
-| 128 MiB | 1 MiB/s | 3 | 14 | 1.47, 1.11 | 13.2, 0.3 |
-| | **64 KiB/s**, or its own load alone | 28 | 96 | 1.47, 1.10 | 12.0, 0.0 |
-
-So the cost is files and jobs, and up to one rewrite while the new slices find their phases. It is not bytes for good. The fleet's peak was not measured, and `neap simulate` still does not model this cut.
-
-Going by the load alone would cut every database of over 30 MiB into 30 slices at the default interval too. A host with a thousand small tenants would have some 90,000 files,
-to bear workers that are thousands of times slower than real ones. It was not kept.
-
-**Tests.** `JustBeforeADeadline.WorkersMayFallBelowAMebibyteASecond`, which was the expected failure, and `OrToTwiceWhatTheDatabaseNeeds`.
-
-## A least speed must stay
-
-Say that all workers fall to `v` bytes a second just as a slice of `s` bytes comes due. Until then the run is the same as one in which they stay fast, so the slice has gone at most 2% early, or that run would waste too much.
-It is then late unless `v` is about `s` over the allowed lateness. Dividing the job does nothing in a pool of one, and all rewrites go to the pool, so the host may not do it itself.
-
-So for any size of slice there is a speed at which it is late, and a scheduler can only choose that speed. It is now twice the database's own load, which the bounds on peaks ask of the pool anyway, or 128 KiB/s if that is more.
-At intervals under about six minutes it can be more, since slices are not cut below 1 MiB.
+A job that suddenly gets less than twice that low speed can be late, and so can the next: by 9 s in the test, where 8 s is allowed. The promise has no such floor, so that is a bug. `JustBeforeADeadline.WorkersShouldBeFree...` expects it to fail.
+A lower floor only moves the edge, for more files.

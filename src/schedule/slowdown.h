@@ -11,31 +11,18 @@
 
 namespace neap::schedule {
 
-// A database prepares for jobs that get only the average speed that its own rewrites need, which is
-// the least that one worker must do for the pool to be large enough. That makes about thirty
-// slices.
+// A job must get 1 MiB/s, or the average speed that its database's rewrites need if that is more.
+// So this alone cuts no database into more than about thirty slices.
 struct Slowdown {
-  // A slice of the default size needs no more than this at the default interval, so those stay
-  // whole.
-  static constexpr double kLeastBytesPerS = 64 * kKiB;
-  // Below this, a file costs more than its bytes do.
-  static constexpr double kLeastCutBytes = kMiB;
-  // The share of the allowed lateness that a slice takes when it has just been cut.
-  static constexpr double kCutShare = 2.0 / 3;
-
   [[nodiscard]] double BytesPerS() const {
-    return std::max({static_cast<double>(database_bytes) / ToSeconds(interval + 1us),
-                     kLeastBytesPerS,
-                     kLeastCutBytes / ToSeconds(Scale(Allowance(interval), kCutShare))});
+    return std::max<double>(static_cast<double>(database_bytes) / ToSeconds(interval + 1us), kMiB);
   }
 
   [[nodiscard]] std::uint64_t BytesWithin(Duration time) const {
     return static_cast<std::uint64_t>(std::max(ToSeconds(time), 0.0) * BytesPerS());
   }
 
-  [[nodiscard]] std::uint64_t CutBytes() const {
-    return BytesWithin(Scale(Allowance(interval), kCutShare));
-  }
+  [[nodiscard]] std::uint64_t CutBytes() const { return BytesWithin(Allowance(interval) * 2 / 3); }
 
   // Whether a slice has done more than swing about that size, as overwrites and expiry make it.
   [[nodiscard]] bool Outgrown(std::uint64_t bytes) const { return bytes / 3 >= CutBytes(); }
