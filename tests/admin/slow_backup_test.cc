@@ -188,16 +188,16 @@ TEST_F(SlowBackupInALongInterval, HoldsUpNoDropAndFails) {
 class SlowClone : public SlowBackup {
  protected:
   SlowClone() {
-    rig_.Must(rig_.admin().catalog().UpdateSettings([](catalog::ClusterSettings& settings) {
-      settings.replicas = 2;
-      return Result<>();
-    }));
+    rig_.Change([](catalog::Database& record) { record.wanted.resize(2); });
+    rig_.Must(Drain(rig_.admin(), "host-2"));
     rig_.Reconnect();
     for (const std::size_t host : {3, 4}) rig_.machine(host).disk().conditions().latency = {1s, 1s};
     rig_.desk().Spawn([](auto clone, std::optional<Result<Created>>& outcome) -> Task<> {
       outcome = co_await clone;
     }(CloneDatabase(rig_.admin(), "acme", "twin"), outcome_));
     rig_.world().RunFor(5s);
+    EXPECT_THAT(rig_.Must(rig_.admin().catalog().Find("twin")).wanted,
+                testing::UnorderedElementsAre("host-3", "host-4"));
   }
 
   std::optional<Result<Created>> outcome_;
