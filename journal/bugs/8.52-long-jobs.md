@@ -90,3 +90,8 @@ Three things were added to what that work had:
 
 A job that suddenly gets less than twice that low speed can be late, and so can the next: by 9 s in the test, where 8 s is allowed. The promise has no such floor, so that is a bug. `JustBeforeADeadline.WorkersShouldBeFree...` expects it to fail.
 A lower floor only moves the edge, for more files.
+
+## A try that was taken out
+
+Commit edd50399 cut slices for the speed that their own database needs, and its expected failure then passed. It had been tried only with the tests of `host` and `engine`.
+With the rest it failed eleven tests of retention and of the pool's advice. It also makes 68 files of a 32 MiB database at an interval of 20 minutes, and what that costs the main job was not measured. That commit's version of this page has its figures.
