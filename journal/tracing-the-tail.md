@@ -82,11 +82,64 @@ Three more were tried flat out, in thousands a second.
 **Huge pages** took the writing mix's p50 at 20,000 from 2.5 and 2.7 ms to 1.8 and 2.1. But the main job gained nothing, and its hosts held 651 to 683 MiB each, not 273 to 352. So they stay off.
 They were turned on by `MIMALLOC_LARGE_OS_PAGES=1`.
 
+## What is left
+
+The mended tracer, on the optimized program, in one run of 8 s each. These are percentages of the slowest 1% of requests.
+
+| the longest hold | `main-job` | 25,000 of the writing mix |
+| --- | --- | --- |
+| a slow commit, beside discards | 59 | 78 |
+| a slow commit, beside writes of metadata | 7 | |
+| a commit's thread waited for a core that a background thread had | 14 | 8 |
+| the same, behind the kernel, the load generator or `perf` | 11 | |
+| the load generator waited for a core | 5 | |
+| a long turn | under 1 | 10 |
+| a blocked loop | under 1 | under 1 |
+
+The tracer names discards whenever they cover a third of a slow commit, and a device that stalls slows both. So those shares are upper limits.
+Freeing nothing at all gained the main job up to 23%, and the writing mix at 20,000 nothing clear: 9.6, 6.7, 8.1 and 7.2 ms, against 8.4, 4.9, 10.4 and 6.4.
+
+## The optimized build, and earlier versions
+
+One VM ran them in turn, three times, and was short of processor time in the third. The cases were cut short: a mix ran for 2 to 3 s after a warm-up of 2 to 5, and `wide` and `cold-1kb` had `--window 12`.
+`cold-1kb` had three replicas, and only 4.6 to 5 times more data than memory. "Merged" is fefd8cb3 with a few later fixes and the semaphores, before shards. Rates are in thousands a second.
+
+| | 15675624 | merged | merged and optimized |
+| --- | --- | --- | --- |
+| the writing mix, flat out | 53; 52; 56 | 44; 44; 43 | 53; 57; 43 |
+| its p99 at 20,000, ms | 6.4; 8.7; 11 | 12; 22; 11 | 7.3; 6.6; 12 |
+| the reading mix, flat out | 193; 181; 144 | 206; 134; 181 | 203; 226; 156 |
+| its p99 at 80,000, ms | 22; 27; 240 | 22; 14; 17 | 32; 9.6; 110 |
+| `wide`, geometric mean | 127; 122; 122 | 125; 115; 111 | |
+| its direct writes | 103; 94; 101 | 99; 88; 84 | |
+| its `SET`; its `GET`, medians | 75; 150 | 66; 150 | |
+| cold `GET` | 78; 71; 74 | 81; 69; 73 | |
+| cold absent keys | 262; 229; 250 | 243; 263; 232 | |
+| cold `HGETALL` | 2.8; 2.9; 2.6 | 3.2; 3.2; 2.8 | |
+| cold `ZRANGE` | 1.6; 1.4; 1.4 | 1.7; 1.7; 1.2 | |
+| cold `XRANGE` | 1.9; 1.8; 1.8 | 2.1; 2.0; 1.3 | |
+
+**The profile gains 1.2 times** in the median of the writing mix, and 1.1 in that of the reading mix, whose runs differ by more than that. It was trained on neither.
+
+**The merge keeps reads and cold reads within a tenth, but not small writes.** The writing mix has 0.83 of 15675624's rate, and `wide`'s writes 0.87. Of `wide`'s 73 kinds, 24 are under 0.9, and the worst are
+`XADD` with `XREADGROUP` (0.64) and `EVAL` (0.67). The likely cause is that [rounds](rounds.md) were left out, since they joined such writes. That was not tested by itself, and the fixes of 0.5 and 0.6 came in too.
+
+| the main job, for 5 s in each state | 0.5 (1509e6ae) | merged and optimized |
+| --- | --- | --- |
+| flat out, rewrites running, for 2 s | 78; 78; 61 | 129; 99; 99 |
+| write p50, rewrites running, ms | 1.8; 1.7; 1.9 | 1.4; 1.5; 1.3 |
+| write p99, rewrites running | 29; 6.0; 5.6 | 4.8; 4.8; 4.3 |
+| write p99, paused | 3.8; 2.5; 2.9 | 3.7; 5.1; 2.0 |
+| the median second's p99, running over paused | 1.4; 1.9; 2.0 | 2.8; 2.3; 1.8 |
+| CPU for each request at 10,000, us | 394; 404; 399 | 469; 474; 475 |
+
 ## What stands in the way
 
-**The main job misses:** rewrites make its p99 1.1, 1.5, 1.5 and 2.0 times as long, in those four runs. With nothing freed it would be 1.1, 1.3, 1.4 and 1.5.
+**The main job misses its 1.25.** By the windows' medians, rewrites made its p99 1.1 to 2.0 times as long in the four runs with switches, and 1.8 to 2.8 in the last three. Faster code shortens the paused tail as well.
 The device spends about a tenth of its time on rewrites' large writes (437 of 0.2 ms) and another tenth on their discards (264 of 0.4 ms). A write waits for three commits on it, so far more than 1% of writes meet one.
-Meeting just one adds 0.2 to 0.4 ms to a p99 of 1.8, so the limit here is about 1.15 to 1.25. A disk for each host would have a third of that work.
+Meeting just one adds 0.2 to 0.4 ms to a p99 of 1.8, so the limit here is about 1.15 to 1.25. With nothing freed, the four runs gave 1.1, 1.3, 1.4 and 1.5.
 
-**The writing mix is limited by its loops.** At 25,000 a second, traced, they spent 17 of their 24 s in turns of over 0.25 ms, and flat out they do only twice that rate. No step of a flush or a rewrite stood out in those turns.
-In a profile on a busy machine, sending took 16% of a loop, looking keys up 11%, receiving 6%, following 5%, and waking pools 3%. So that rate needs a shorter path for a write, or more loops.
+Next to try are a disk for each host, a file system without `discard`, and fewer small files: the hosts free about 900 a second.
+
+**The writing mix misses too.** Its p99 passes 10 ms at about 20,000 to 25,000 a second, as before; the full search was not run. Its loops are full at 45,000 to 55,000, so three times the rate needs a shorter path for a write, or more loops.
+In a profile on a busy machine, sending took 16% of a loop, looking keys up 11%, receiving 6%, following 5%, and waking pools 3%.
