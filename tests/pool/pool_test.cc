@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "io/loop.h"
 #include "pool/client.h"
 #include "pool/stored_source.h"
 #include "pool/worker.h"
@@ -132,6 +133,10 @@ struct CountingNetwork final : io::Network {
     ++dials;
     return inner.Dial(address, audience);
   }
+  Result<std::unique_ptr<io::Loops>> OpenLoops(std::size_t count) override {
+    return inner.OpenLoops(count);
+  }
+  void Adopt(io::Stream& stream) override { inner.Adopt(stream); }
 
   io::Network& inner;
   int dials = 0;

@@ -1,6 +1,7 @@
 // Counts what the streams that it dials carry, in both directions and before TLS.
 #pragma once
 
+#include "io/loop.h"
 #include "io/network.h"
 
 namespace neap::rewrite_bench {
@@ -16,6 +17,10 @@ class CountingNetwork final : public io::Network {
   std::unique_ptr<io::Stream> Dial(const Address& address, io::Audience audience) override {
     return std::make_unique<Stream>(inner_.Dial(address, audience), bytes_);
   }
+  Result<std::unique_ptr<io::Loops>> OpenLoops(std::size_t count) override {
+    return inner_.OpenLoops(count);
+  }
+  void Adopt(io::Stream& stream) override { inner_.Adopt(stream); }
 
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
 
