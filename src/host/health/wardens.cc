@@ -94,8 +94,8 @@ Task<control::Usage> Wardens::Usage() const {
     RoomKeeper::Use use = co_await warden.room.Survey();
     if (!CheckWorthKeeping(warden)) {
       for (control::ReplicaUsage& replica : use.replicas) replica.lacks_room = true;
-    } else if (warden.room.NearlyFull()) {
-      if (!usage.nearly_full) ShedLargest(use, warden.room.LowFor());
+    } else if (warden.room.NearlyFull() && !usage.nearly_full) {
+      ShedLargest(use, warden.room.LowFor());
     } else if (warden.context.takes_replicas) {
       // A replica lies in one folder.
       spare_bytes = std::max(spare_bytes, warden.context.files.errands().space().spare_bytes());
