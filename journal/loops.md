@@ -54,3 +54,18 @@ The main loop lists `files/` once, since listing removes half-written files, and
 
 ## What it costs
 `python3 -m tools.bench log-port-1 log-port-6` times a lone `SET`, and how busy the main loop is beside six shards.
+
+**The log is not the limit.** In one profile of the writing mix with six shards, the main loop had 7% of a host's processor time, and half of that was copying bytes. The threads that commit had 7%, and the shards 81%.
+With one shard, waking and resuming tasks took 1.3%, which is the most that the checks of their loops can cost.
+
+**A lone write is likely to be slower with shards, and has not been timed on a quiet machine.** Its commit wakes two more threads, and no thread polls. The aim is to stay within a tenth.
+One run, with twice as many busy threads as cores, so that each wake-up queued:
+
+| | 1 shard | 6 shards |
+| --- | --- | --- |
+| a lone `SET`, one after another: p50 (ms) | 1.4 | 3.1 |
+| the same, 200 a second | 3.0 | 5.3 |
+| `SET`s a second, pipeline 1 | 17,800 | 21,700 |
+| the main loop is then busy | 44% | 10% |
+
+If a quiet machine misses the aim too, first let the loops poll, as they will if the main one may. Then have the thread that commits tell the shards by itself, which saves one wake-up.
