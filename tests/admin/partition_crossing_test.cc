@@ -91,7 +91,10 @@ TEST_F(PartitionCrossing, AnOldPasswordEndsInEachThoughNoHostReachesEtcd) {
   const Password password = MakePassword({}, world.random()).value();
   ASSERT_EQ(Refusal(ChangeDatabase(Operator(), "big", {.password = password.hash})), "");
   for (const Database& record : records) {
-    EXPECT_EQ(rig.replicas(NumberOf(record.config.primary)).Find(record.id)->record().passwords,
+    EXPECT_EQ(rig.replicas(NumberOf(record.config.primary), record.id)
+                  .Find(record.id)
+                  ->record()
+                  .passwords,
               Passwords{password.hash});
   }
 }

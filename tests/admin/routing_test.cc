@@ -229,7 +229,7 @@ TEST_F(RoutingTest, SlotsThatNobodyServesFailOnlyTheirOwnCommands) {
   host::Tenant tenant = Connect(0);
   Fill("v");
   // It gives up its slots to nobody.
-  replication::Replica& leader = *rig.replicas(LeaderOf(1)).Find(records[1].id);
+  replication::Replica& leader = *rig.replicas(LeaderOf(1), records[1].id).Find(records[1].id);
   const HashSlot kept = SlotOf(KeyIn(1, 1));
   leader.store().Append({leader.primary()->epoch(), leader.primary()->logged_time(), true,
                          Bytes(Encode(engine::Edit{.slots = SlotSet{{{kept, kept}}}}))});
