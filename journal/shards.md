@@ -38,6 +38,17 @@ One loop did all of a host's writes, collections and replication. Flat out it wa
 
 A child may be on another shard than its parent, which keeps each file while the child links it (`replication/parent.h`).
 
+## What the checks found
+| check | outcome |
+| --- | --- |
+| Seeds 1 to 40, with one to four shards at each start | Four crashed. A folder that failed before the shards existed was never made known to them |
+| Seeds 1 to 150, after that fix | One failed. A host that had yet to hear of the upgrade dialled a further link, which stayed at its peer's main loop. `Shards.LinksThatWereDialled…` shows it |
+| Seeds 1 to 100, with one shard | All passed |
+| 74 tests of real processes, with `NEAP_SHARDS=3`: databases, partitions, splits, copies, purges, desks and usage | All passed |
+| About 175 tests of `admin`, with `NEAP_TEST_SHARDS=3` | Three failed by their own assumptions. Two looked for a partition on the first shard. `ItCopiesNothing…` counts a move that follows the split, and still fails that way |
+
+Tests of `host`, but for those of shards, have not been run with several.
+
 ## What it gains
 `python3 -m tools.bench shards-1 shards-2 shards-6`: the writing mix flat out, with 60 skewed tenants and 1,000 connections, and every answer checked. Three hosts share 22 cores of an AMD EPYC and one disk, on loopback without TLS.
 The data fits in memory. These are three runs of 10 s, alternating with 88f17705, at d23f1948.
@@ -49,16 +60,17 @@ The data fits in memory. These are three runs of 10 s, alternating with 88f17705
 | 2 shards | 73,900, 81,400, 85,700 | 12 | 27 | 99 |
 | 6 shards | 101,300, 106,800, 107,000 | 7.8 | 33 | 151 |
 
-So two shards give 1.35 times the earlier rate, and six 1.77. With six, the hosts use 15 of the 22 cores, and each request costs half as much again. That was not profiled: smaller batches on six times the links are the likely cause, and the busiest tenant is bound by one shard.
+So two shards give 1.35 times the earlier rate, and six 1.77. With six, the hosts use 15 of the 22 cores, and each request costs half as much again. The shards take 81% of it, the main loop 7% and its commits 7%, so the one log is not the limit. Smaller batches on six times the links are the likely cause, which was not shown. The busiest tenant is bound by one shard.
 
-**The default lost a tenth in this series.** REGRESSION
+**The default lost a tenth in this series.** The cause was not found. Its processor time for each request did not rise. On a busy machine, profiles of the two differ in the checks that a task is on its own loop, which take under 2%. Repeat the series before trusting either figure.
 
 ## What is left
 | | |
 | --- | --- |
+| The default's speed | Find or rule out its lost tenth |
 | Checks | The fault run and the audit with shards, ThreadSanitizer, 10,000 seeds, and someone else's attempt to break them. Until then `shards` is 1, and only `--shards` gives a seed several |
 | Figures | One host alone with 250 databases on 14 shards; `SET`s, cold collections, twelve hosts, a flood, an idle host, and failover |
-| The default | Two fewer than the cores, and one below four cores |
+| Turning them on | Two fewer than the cores, and one below four cores |
 | Connections | None moves once it is placed: not to a database that has come since, not to its partition's shard, and not away from a full shard. A tenant has one shard's part of the descriptors |
 | Placement | It sees a host as hot as its busiest shard, and can't choose a shard |
 | Narrow links | `Backlogs` sees only the main loop's links, which are idle. And a peer with one shard excuses a late answer by the main loop's lateness, and not by the shard's |

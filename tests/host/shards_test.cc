@@ -103,12 +103,15 @@ TEST_F(Shards, ALoneBusyShardGetsMostOfTheCache) {
   cluster.Use("zeta");
   cluster.Fill(0, 1000, "value");
   world.RunFor(Cluster::kInterval);
-  for (int pass = 0; pass < 3; ++pass) {
+  // A rewrite may empty it at any moment.
+  std::uint64_t most_bytes = 0;
+  for (int pass = 0; pass < 8; ++pass) {
     cluster.ExpectFilled(0, 1000, "value");
+    most_bytes = std::max(most_bytes, cluster.Report(0).cache_bytes);
     world.RunFor(1s);
   }
-  EXPECT_GT(cluster.Report(0).cache_bytes, cluster.OptionsOf(0).cache_bytes / 2);
-  EXPECT_LE(cluster.Report(0).cache_bytes, cluster.OptionsOf(0).cache_bytes);
+  EXPECT_GT(most_bytes, cluster.OptionsOf(0).cache_bytes / 2);
+  EXPECT_LE(most_bytes, cluster.OptionsOf(0).cache_bytes);
 }
 
 TEST_F(Shards, AnyStartMayHaveAnotherNumber) {
