@@ -81,6 +81,7 @@ Runtime::~Runtime() {
 Runtime& Runtime::AddLoop(Descriptors descriptors) {
   Runtime& added = loops_.emplace_back(std::move(descriptors), this);
   added.set_format(format());
+  if (may_poll_) added.AllowPolling();
   return added;
 }
 
@@ -93,7 +94,7 @@ Ring* Runtime::ring() {
     ring_ = Ring::Open(*this);
     open_ring_after_ = Now() + 1min;  // The process may only be out of descriptors.
   }
-  return ring_.get();
+  return ring_ && !ring_->refused() ? ring_.get() : nullptr;
 }
 
 void Runtime::Run(Task<> task) {
