@@ -46,8 +46,9 @@ A child may be on another shard than its parent, which keeps each file while the
 | Seeds 1 to 100, with one shard | All passed |
 | 74 tests of real processes, with `NEAP_SHARDS=3`: databases, partitions, splits, copies, purges, desks and usage | All passed |
 | About 175 tests of `admin`, with `NEAP_TEST_SHARDS=3` | Three failed by their own assumptions. Two looked for a partition on the first shard. `ItCopiesNothing…` counts a move that follows the split, and still fails that way |
+| About 240 tests of `host`, likewise | Twelve failed. Nine of `GlanceTest` leave no core for desks, one calls a shard's dialer from the main loop, and one seems to need etcd's address to change under a running host. **`SlowForwarder.SlowsNoOtherClient…` is unexplained:** a round of writes took 154 ms, where 50 are allowed |
 
-Tests of `host`, but for those of shards, have not been run with several.
+The other tests of both parts have not been run with several.
 
 ## What it gains
 `python3 -m tools.bench shards-1 shards-2 shards-6`: the writing mix flat out, with 60 skewed tenants and 1,000 connections, and every answer checked. Three hosts share 22 cores of an AMD EPYC and one disk, on loopback without TLS.
