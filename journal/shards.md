@@ -45,7 +45,7 @@ A child may be on another shard than its parent, which keeps each file while the
 | Seeds 1 to 150, after that fix | One failed. A host that had yet to hear of the upgrade dialled a further link, which stayed at its peer's main loop. `Shards.LinksThatWereDialled…` shows it |
 | Seeds 1 to 100, with one shard | All passed |
 | 74 tests of real processes, with `NEAP_SHARDS=3`: databases, partitions, splits, copies, purges, desks and usage | All passed |
-| About 175 tests of `admin`, with `NEAP_TEST_SHARDS=3` | Three failed by their own assumptions. Two looked for a partition on the first shard. `ItCopiesNothing…` counts a move that follows the split, and still fails that way |
+| About 190 tests of `admin`, with `NEAP_TEST_SHARDS=3` | Three failed by their own assumptions. Two looked for a partition on the first shard. `ItCopiesNothing…` counts a move that follows the split, and still fails that way. **`PartitionCrossing.AClosedClientsPops…` is unexplained:** through a host that forwards, a pop took its job though the client had closed 5 ms before the followers woke |
 | About 240 tests of `host`, likewise | Twelve failed. Nine of `GlanceTest` leave no core for desks, one calls a shard's dialer from the main loop, and one seems to need etcd's address to change under a running host. **`SlowForwarder.SlowsNoOtherClient…` is unexplained:** a round of writes took 154 ms, where 50 are allowed |
 
 The other tests of both parts have not been run with several.
@@ -69,6 +69,7 @@ So two shards give 1.35 times the earlier rate, and six 1.77. With six, the host
 | | |
 | --- | --- |
 | The default's speed | Find or rule out its lost tenth |
+| Two failing tests | Explain the two above, or fix what they show |
 | Checks | The fault run and the audit with shards, ThreadSanitizer, 10,000 seeds, and someone else's attempt to break them. Until then `shards` is 1, and only `--shards` gives a seed several |
 | Figures | One host alone with 250 databases on 14 shards; `SET`s, cold collections, twelve hosts, a flood, an idle host, and failover |
 | Turning them on | Two fewer than the cores, and one below four cores |
