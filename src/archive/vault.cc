@@ -201,6 +201,7 @@ Task<Result<Drop>> Vault::GetDrop(DbId db) const { return GetAs<Drop>(db, std::s
 Task<Result<std::vector<std::string>>> Vault::ListUsage() const {
   NEAP_CO_LET(auto listing, co_await Retry([&] { return Store().List(Top() + "/usage"); }));
   std::vector<std::string> names;
+  names.reserve(listing.objects.size());
   for (io::ObjectStore::Object& object : listing.objects) names.push_back(std::move(object.name));
   co_return names;
 }
