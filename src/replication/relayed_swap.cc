@@ -25,7 +25,6 @@ Task<Result<catalog::Database>> SwapThroughPeer(Context& context, catalog::Datab
 Task<Result<catalog::Database>> SwapForPeer(Context& context, RelayedSwap swap) {
   if (swap.next.id != swap.current.id || swap.next.config != swap.current.config)
     co_return Fail(ErrorKind::kInvalid, "a relayed swap can't change who leads or is in sync");
-  while (context.commons.comparing) co_await context.commons.compared.Wait();
   const auto change = [&](catalog::Database& record) -> Result<> {
     if (!context.commons.wound_back.empty() || record.version < swap.current.version)
       return Fail(ErrorKind::kUnavailable, "the catalog is older than the replicas");

@@ -384,11 +384,8 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
     if (link->channel() != nullptr) co_return rpc::Done{};
     co_return Fail(ErrorKind::kSystem, "{} cannot dial {}", context_.self, caller);
   });
-  // Only the main loop knows whether any shard distrusts the catalog. The others pass it there.
-  if (shards().on_main()) {
-    handlers.On<RelayedSwap>(
-        [this](rpc::Channel&, RelayedSwap swap) { return SwapForPeer(context_, std::move(swap)); });
-  }
+  handlers.On<RelayedSwap>(
+      [this](rpc::Channel&, RelayedSwap swap) { return SwapForPeer(context_, std::move(swap)); });
   handlers.On<TakeOver>([this](rpc::Channel& channel, TakeOver asked) {
     if (Replica* replica = Find(asked.db)) replica->OnTakeOver(channel);
   });

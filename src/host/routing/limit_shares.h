@@ -14,23 +14,6 @@
 
 namespace neap::host {
 
-// Both go to the first partition's primary, which answers with the asker's share.
-struct AskForRate {
-  static constexpr rpc::Type kType = 201;
-  using Reply = std::uint64_t;
-  DbId partition{};
-  std::uint64_t limit_per_s = 0;
-  std::uint64_t wanted_per_s = 0;
-  DbId first{};
-};
-
-struct AskForRoom {
-  static constexpr rpc::Type kType = 202;
-  using Reply = std::uint64_t;
-  DbId partition{};
-  DbId first{};
-};
-
 class LimitShares {
  public:
   LimitShares(replication::Replicas& replicas, Locator& locator, tenancy::Rations& rations)
@@ -47,6 +30,8 @@ class LimitShares {
   Task<> MakeRoom(DbId id);
 
  private:
+  struct AskForRate;
+  struct AskForRoom;
   struct Rate;
   struct Room;
   struct Whole;

@@ -14,7 +14,6 @@
 #include "host/reports/traffic.h"
 #include "host/routing/client_lists.h"
 #include "host/routing/cursor_search.h"
-#include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
 #include "host/routing/stored_bytes.h"
 
@@ -38,8 +37,6 @@ std::optional<DbId> IdIn(const Message& message) {
 }
 std::optional<DbId> IdIn(const PrepareChild& message) { return message.child; }
 std::optional<DbId> IdIn(const CedeSlots& message) { return message.parent; }
-std::optional<DbId> IdIn(const AskForRate& message) { return message.first; }
-std::optional<DbId> IdIn(const AskForRoom& message) { return message.first; }
 std::optional<DbId> IdIn(const ImportFrom& message) { return message.import.id; }
 std::optional<DbId> IdIn(const DescribeReplicas& message) {
   return message.ids.size() == 1 ? std::optional(message.ids.front()) : std::nullopt;
@@ -140,7 +137,7 @@ Table MakeTable() {
   ToOwner<replication::Poll, replication::Restore, replication::Stock, files::DoubtFile>(table,
                                                                                          kAlone);
   ToOwner<DescribeReplicas, Scour, Verify, Salvage, ImportFrom, PrepareChild, DescribeSlots,
-          MeasureReplica, SampleSlots, FindOutcome, AskForRate, AskForRoom>(table, kAlone);
+          MeasureReplica, SampleSlots, FindOutcome>(table, kAlone);
   ToOwner<archive::CatchUp, archive::CompareMark, archive::HoldWrites, archive::ReleaseWrites,
           feed::Relay, feed::Inquire, feed::Seal>(table, kAlone);
 
