@@ -43,11 +43,12 @@ P21 and P22 leave out databases that have been copied, since a copy's archive ha
 | 2702 | 27.100's fix | none. It was ended in the storm's first round, since a search of the archive took minutes | 487,179 | B4, B5, B9, P1, P2, P8 and S5, all on time; P6 |
 | 2703 | a62e5e4c | `--drills 0 --aimed 0 --storm 180 --only split_as_primaries_fail` | 204,960 | P17 |
 | 2704 | a62e5e4c | `--upgrade-from` 0.5, `--drills 50 --aimed 60` | 553,626 | **T12**; W28 and W33; B9 and P1, on time |
+| 2705 | 92a4dc99 | `--drills 0 --aimed 130 --storm 170`, with only the ways out and the splits | 246,400 | B9 and P1, on time |
 
 | finding | cause |
 | --- | --- |
 | T12 | [27.101](bugs/27.101-metrics-named-tenants.md), fixed |
-| Late purges and rewrites, by up to 21 s in 2702 and 0.3 s in 2704; a write that waited 0.56 s in a move | The hosts' loops waited for a core for 43% and 30% of the time, and for over half around the three late files that were traced. Their logs show no refusal. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), but it was not proved on a quiet machine. Every file went, and no claim was false |
+| Late purges and rewrites, by up to 21 s in 2702, 0.3 s in 2704 and 1.2 s in 2705; a write that waited 0.56 s in a move | The hosts' loops waited for a core for 43%, 30% and 45% of the time, and for over half around three late files of 2702. Their logs show no refusal. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), but it was not proved on a quiet machine. Every file went, and no claim was false |
 | P6 | The audit's fault. `db purge` does not wait long for etcd before it begins, and the audit did not run it again |
 | P17, in 2703 | The audit's fault. Two dropped databases had had one clone's name, and each has its row. Dropped rows are now left out |
 | `last_proved` went back to `null` after a split, 8 times in 2702 and 2703 | The audit had let that pass, and now counts it. It is 27.123, but for two at which etcd and the hosts were away |
@@ -55,6 +56,18 @@ P21 and P22 leave out databases that have been copied, since a copy's archive ha
 | W33 | The audit's fault. A cursor now works on another host, as W46 promises. The drill checks that it goes on at the right key, and that another database refuses it |
 
 The archive had 8,900 objects in 2702, and the audit started a process to decrypt each. It now does that itself.
+
+## Why hash fields were the ones that came late
+
+Nearly every late marker that was printed was an expired field of `packed` or `plain`, the tenants with values of megabytes.
+
+| guess | outcome |
+| --- | --- |
+| A rewrite keeps fields that have expired | No. `purged_through` stayed behind them until they had gone, and those of `hot` went as soon as its keys |
+| They lie in the family of members, whose rewrites take longer | Yes. In 2706 those of `packed` took a median of 0.6 s at first and 1.6 s later, beside 0.2 to 0.35 s for its other slices of about that size. Late in 2705 they took some 7 s |
+| The search for orphans is slow because the audit adds a collection each second | Not by itself. With no load, a purge of 50,000 such hashes took 0.55 to 1.06 s, and one of as many strings 0.3 to 0.4 s |
+
+That search is a chain of transactions, and comes before the job. Presumably each waits its turn on a busy loop, but that was not measured. At an interval of 20 minutes, 65 s are allowed.
 
 ## Other tests that changed
 
