@@ -19,6 +19,7 @@
 #include "replication/links.h"
 #include "replication/neighbours.h"
 #include "replication/reclaimer.h"
+#include "replication/shards.h"
 #include "rpc/dialer.h"
 
 namespace neap::replication {
@@ -56,12 +57,17 @@ struct Services {
 
 struct Context;
 
-// What replication keeps once for the whole host.
+// What replication keeps once on each loop.
 struct Commons {
   // While `muted` returns true, every link is down.
-  Commons(Services given, std::function<bool()> muted);
+  Commons(Replicas& replicas, Services given, std::function<bool()> muted);
+
+  // These tell the host's other loops too, if anything has changed.
+  void SetWoundBack(DbId id, bool found);
+  void NoteRecord(const catalog::Database& record);
 
   Services services;
+  Shards shards;
   Uptime started;
   Counters counters;
   Beat last_beat = 0;
@@ -88,7 +94,17 @@ struct Commons {
   Semaphore handover_flushes{4};
   // Databases whose record in the catalog is older than the one here. While there are any, the
   // catalog has been wound back, and changing it could bring a stale replica to power.
+  // Each loop has all of the host's, but only the main loop's decide.
   std::set<DbId> wound_back;
+  // On the main loop: some shard has yet to compare the latest listing with its replicas.
+  bool comparing = false;
+  Signal compared;
+  // If there are several shards: the partitions whose records on any of them name this host as
+  // their primary.
+  std::set<DbId> partitions_led;
+  // For children that split off on other shards: see replication/parent.h. By shard and number.
+  std::map<std::pair<std::uint32_t, std::uint64_t>, files::FileRef> kept_files;
+  std::uint64_t files_kept_elsewhere = 0;  // Ever.
   // The catalog has been told of any data folder that the host had, and no longer finds.
   bool roll_called = false;
   std::vector<const Context*> folders;
@@ -101,6 +117,7 @@ struct Storage {
   std::string path;  // For people.
   files::FileStore& files;
   engine::Shared& engines;
+  bool on_shard = false;  // One with a loop of its own. The main loop has the folder's log.
 };
 
 // Whether a folder that gave this error is to be done without. Any other stops the host.
@@ -113,7 +130,7 @@ struct Storage {
 
 // All that a replica has to hand. There is one for each data folder.
 struct Context : Services, Storage {
-  Context(Commons& all, Storage storage, log::Log& its_log, std::uint32_t number);
+  Context(Commons& all, Storage storage, log::Port& its_log, std::uint32_t number);
 
   // How long its disk has held up a commit or another call, if that is long enough to count.
   [[nodiscard]] Duration stalled_for() const;
@@ -128,7 +145,8 @@ struct Context : Services, Storage {
     co_return co_await commons.dialer.Call(rpc::Peer{node->peer, host}, std::move(message), limit);
   }
 
-  // One compare-and-swap. Returns the record as it then is, whether or not that applied.
+  // One compare-and-swap, made by the main loop. Returns the record as it then is, whether or not
+  // that applied.
   Task<Result<catalog::Database>> Swap(catalog::Database current, catalog::Database next,
                                        std::vector<io::Consensus::Item> conditions = {});
 
@@ -142,7 +160,7 @@ struct Context : Services, Storage {
   const std::uint32_t folder;
   std::optional<catalog::FolderId> id;  // Once that is in its label and in the catalog.
   std::uint64_t seat = 0;               // From then on too. See catalog::FormerHolder.
-  log::Log& log;
+  log::Port& log;
   Crowd crowd;
   Condition condition;
   bool opened = false;           // Until then nobody knows what it has.

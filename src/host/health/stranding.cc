@@ -194,7 +194,7 @@ Task<> WatchForDeafness(replication::Replicas& replicas) {
     for (const auto& [id, replica] : replicas.all() | std::views::filter(LeadsOthers)) {
       for (const NodeName& host : replica->record().config.in_sync) {
         if (host == context.self) continue;
-        if (rpc::Channel* const channel = context.links.To(host)->channel()) {
+        if (rpc::Channel* const channel = context.links.To(host, id)->channel()) {
           channel->Send(replication::TakeOver{id});
         }
       }

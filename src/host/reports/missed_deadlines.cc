@@ -4,6 +4,7 @@
 
 #include "host/finding/common_time.h"
 #include "host/reports/figures.h"
+#include "purge/grace.h"
 
 namespace neap::host {
 namespace {
@@ -17,7 +18,8 @@ bool Missed(const schedule::Rewrite& state) {
 
 }  // namespace
 
-Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
+Task<> RecordMissedDeadlines(replication::Replicas& replicas,
+                             std::function<void(RecordedRewrite)> record_row) {
   io::Runtime& runtime = replicas.context().runtime;
   CommonTime time(replicas.context());
   for (;;) {
@@ -31,8 +33,7 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
       rest = std::min<Duration>(rest, interval / (2 * Review::kSteps));
       const std::optional<Instant> through = replica.store().VouchedThrough();
       if (!through || *through == purge::kUnknown) return;
-      // A copy has an interval of its own for the older files that it came with.
-      const schedule::Rewrite state{.purged_through = std::max(*through, record.created),
+      const schedule::Rewrite state{.purged_through = std::max(*through, purge::GraceFrom(record)),
                                     .finished = now,
                                     .interval = interval};
       if (Missed(state) && (!worst || Lateness(state) > Lateness(worst->rewrite)))
@@ -41,7 +42,7 @@ Task<> RecordMissedDeadlines(replication::Replicas& replicas, RewriteLog& log) {
     if (worst) {
       co_await time.Consult({});  // This host's clock may be the one that is wrong.
       worst->rewrite.finished = time.Now() - (runtime.Now() - looked);
-      if (Missed(worst->rewrite)) log.Add(*std::move(worst));
+      if (Missed(worst->rewrite)) record_row(*std::move(worst));
     }
     // A host that starts empty has yet to learn of any interval.
     co_await io::Sleep(runtime,

@@ -189,17 +189,18 @@ Task<> Cluster::RunHost(Node& node) {
         {*disk, fmt::format("disk-{}", folders.size()), Checksum(machine.name(), folders.size())});
   if (node.folders > 1) machine.Spawn(TendFolders(node));
   if (node.excused_until == Instant::max()) machine.Spawn(EndExcuse(node));
-  node.host =
-      &machine.Start<host::Host>(machine.runtime(), folders, machine.network(), machine.consensus(),
-                                 host::Options{.self = node.record,
-                                               .memory_bytes = setup_.memory_bytes,
-                                               .cache_bytes = setup_.cache_bytes,
-                                               .piece_bytes = setup_.piece_bytes,
-                                               .cores = setup_.cores,
-                                               .restless = true,
-                                               .reads_by_lease = setup_.reads_by_lease,
-                                               .given_up = node.given_up,
-                                               .open_store = StoresOf(machine)});
+  node.host = &machine.Start<host::Host>(
+      machine.runtime(), folders, machine.network(), machine.consensus(),
+      host::Options{.self = node.record,
+                    .memory_bytes = setup_.memory_bytes,
+                    .cache_bytes = setup_.cache_bytes,
+                    .piece_bytes = setup_.piece_bytes,
+                    .cores = setup_.cores,
+                    .shards = setup_.ShardsAt(node.name(), ++node.starts),
+                    .restless = true,
+                    .reads_by_lease = setup_.reads_by_lease,
+                    .given_up = node.given_up,
+                    .open_store = StoresOf(machine)});
   const Error error = (co_await node.host->Run()).error();
   spdlog::error("exits: {}", error.message);
   ++node.exits;
@@ -243,9 +244,7 @@ Task<> Cluster::TendFolders(Node& node) {
 
 void Cluster::GiveUpLostFolders(Node& node) const {
   if (node.unmounted != nullptr) return;
-  const std::vector<std::string> missing = node.host->Report().missing_folders;
-  for (const std::string& name : missing) {
-    const host::FolderId id = host::ParseFolderId(name).value();
+  for (const host::FolderId id : node.host->missing_folders()) {
     const auto has = [&](sim::Disk* disk) { return IsFolder(*disk, id); };
     // It may be on another host by mistake, and only the nemesis knows if it can be spared.
     const auto holds = [&](Node* host) { return std::ranges::any_of(host->disks(), has); };
@@ -263,8 +262,8 @@ Task<> Cluster::EndExcuse(Node& node) {
   };
   do {
     co_await io::Sleep(node.machine.runtime(), 10ms);
-  } while (!node.host->replicas().listed() || !node.host->replicas().all_opened() ||
-           !std::ranges::all_of(node.host->replicas().all(), told));
+  } while (!node.listed() || !node.host->replicas().all_opened() ||
+           !std::ranges::all_of(node.replicas(), told));
   // A copy may have started meanwhile, which this process has yet to give way to.
   if (!copy_runs) node.excused_until = world_.WallTime();
 }
