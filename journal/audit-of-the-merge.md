@@ -44,11 +44,13 @@ P21 and P22 leave out databases that have been copied, since a copy's archive ha
 | 2703 | a62e5e4c | `--drills 0 --aimed 0 --storm 180 --only split_as_primaries_fail` | 204,960 | P17 |
 | 2704 | a62e5e4c | `--upgrade-from` 0.5, `--drills 50 --aimed 60` | 553,626 | **T12**; W28 and W33; B9 and P1, on time |
 | 2705 | 92a4dc99 | `--drills 0 --aimed 130 --storm 170`, with only the ways out and the splits | 246,400 | B9 and P1, on time |
+| 2706 | 92a4dc99, with 27.101's fix | `--drills 60 --aimed 100`. It was ended in the calm, to free the machine, so nothing was read back after a last power loss | 664,589 | **P3**, and so P8; B4, B5, B9, P1, P2, P8 and P9, on time |
 
 | finding | cause |
 | --- | --- |
+| P3 | [27.102](bugs/27.102-a-last-proof-of-no-moment.md), fixed |
 | T12 | [27.101](bugs/27.101-metrics-named-tenants.md), fixed |
-| Late purges and rewrites, by up to 21 s in 2702, 0.3 s in 2704 and 1.2 s in 2705; a write that waited 0.56 s in a move | The hosts' loops waited for a core for 43%, 30% and 45% of the time, and for over half around three late files of 2702. Their logs show no refusal. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), but it was not proved on a quiet machine. Every file went, and no claim was false |
+| Late purges and rewrites, by up to 21 s in 2702, 0.3 s in 2704, 1.2 s in 2705, and 5 s among the examples of some 2,000 in 2706; a write that waited 0.56 s in a move | The hosts' loops waited for a core for 43%, 30%, 45% and 42% of the time, and for over half around three late files of 2702. Their logs show no refusal. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), but it was not proved on a quiet machine. Every file went, and no claim was false |
 | P6 | The audit's fault. `db purge` does not wait long for etcd before it begins, and the audit did not run it again |
 | P17, in 2703 | The audit's fault. Two dropped databases had had one clone's name, and each has its row. Dropped rows are now left out |
 | `last_proved` went back to `null` after a split, 8 times in 2702 and 2703 | The audit had let that pass, and now counts it. It is 27.123, but for two at which etcd and the hosts were away |
@@ -56,6 +58,8 @@ P21 and P22 leave out databases that have been copied, since a copy's archive ha
 | W33 | The audit's fault. A cursor now works on another host, as W46 promises. The drill checks that it goes on at the right key, and that another database refuses it |
 
 The archive had 8,900 objects in 2702, and the audit started a process to decrypt each. It now does that itself.
+
+No run has had shards, or the fix of 27.102.
 
 ## Why hash fields were the ones that came late
 
@@ -85,3 +89,4 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | `ClusterClientTest.AnOrdinaryDatabaseIsOneShard` has two lines for followers | As strict: each line is matched |
 | The geo search over the pole has its corner just inside the map | As strict. The very edge is now compared with a real Redis |
 | `ARefusalOfOperationsQuotesTheLimitOfTheWhole` sends two heavy writes, and its share is all of the limit | As strict on the refusal. It no longer shows a share that differs from the whole. T11's "as documented" now has a cap on one request's weight, which 25.33 needed |
+| Tests that reach a host's replicas or its log now go through its shards | Only their calls changed. No test's name was lost |

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "admin/partitions.h"
 #include "admin/unread.h"
+#include "admin/whole_view.h"
 #include "catalog/replacing.h"
 #include "purge/holders.h"
 
@@ -70,17 +72,16 @@ void Conclude(const DatabaseView& first, DatabaseView& second, const Replaced& r
                       : purge::kUnknown;
 }
 
-// Fails only if the catalog does not answer.
-Task<Result<>> Note(Cluster& cluster, DatabaseView& view) {
+// `proof` is of the whole database. Fails only if the catalog does not answer.
+Task<Result<>> Note(Cluster& cluster, DatabaseView& view, catalog::PurgeProof proof) {
   if (!view.in_catalog || view.record.dropped || view.proved == purge::kUnknown) co_return {};
   const purge::Account account = view.Account();
-  const catalog::PurgeProof proof{account.now(), view.proved};
   const std::optional<catalog::PurgeProof> seen = view.record.last_proved;
   const bool by_fast_clock = seen && account.Ahead(seen->purged_through);
   const auto note = [&](Database& record) -> Result<> {
-    purge::NoteReached(record, proof.purged_through);
+    purge::NoteReached(record, view.proved);
     auto& last = record.last_proved;
-    if (cluster.runtime().format() >= Format::kV6 &&
+    if (cluster.runtime().format() >= Format::kV6 && proof.purged_through != purge::kUnknown &&
         (!last || last->purged_through < proof.purged_through || (by_fast_clock && last == seen))) {
       last = proof;
     }
@@ -101,6 +102,19 @@ Task<Result<>> Note(Cluster& cluster, DatabaseView& view) {
   co_return {};
 }
 
+// Each partition is given the whole's proof. Their own, from different moments, would add up to
+// none: a disk may have gone back in between.
+Task<> NoteAll(Cluster& cluster, std::span<DatabaseView> views) {
+  std::map<const DatabaseView*, catalog::PurgeProof> proofs;
+  for (const WholeView& whole : Wholes(views)) {
+    catalog::PurgeProof proof{Instant::max(), whole.PurgedThrough()};
+    for (const auto* view : whole.partitions) proof.at = std::min(proof.at, view->Account().now());
+    for (const auto* view : whole.partitions) proofs[view] = proof;
+  }
+  (void)co_await ForEach(views.size(), kNotesAtOnce,
+                         [&](std::size_t i) { return Note(cluster, views[i], proofs[&views[i]]); });
+}
+
 Task<Result<>> ListUnread(Cluster& cluster, purge::Kinship& folders) {
   NEAP_CO_LET(const catalog::Marks marks, co_await cluster.catalog().ReadMarks());
   NEAP_CO_LET(auto unread, co_await ReadUnread(cluster, marks));
@@ -108,9 +122,7 @@ Task<Result<>> ListUnread(Cluster& cluster, purge::Kinship& folders) {
   co_return {};
 }
 
-}  // namespace
-
-Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
+Task<DatabaseView> AskAgain(Cluster& cluster, DatabaseView first) {
   // No second round could prove it, and it would wait for those hosts again.
   if (!first.away.empty()) {
     first.proved = purge::kUnknown;
@@ -130,15 +142,23 @@ Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
                  .has_value();
   }
   Conclude(first, second, replaced, folders, listed);
-  (void)co_await Note(cluster, second);
+  co_return second;
+}
+
+}  // namespace
+
+Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
+  DatabaseView second = co_await AskAgain(cluster, std::move(first));
+  co_await NoteAll(cluster, {&second, 1});
   co_return second;
 }
 
 Task<std::vector<DatabaseView>> Prove(Cluster& cluster, std::vector<DatabaseView> first) {
   (void)co_await ForEachPartition(first.size(), [&](std::size_t i) -> Task<Result<>> {
-    first[i] = co_await Prove(cluster, std::move(first[i]));
+    first[i] = co_await AskAgain(cluster, std::move(first[i]));
     co_return {};
   });
+  co_await NoteAll(cluster, first);
   co_return first;
 }
 
@@ -159,8 +179,7 @@ Task<Survey> Prove(Cluster& cluster, Survey first) {
         }
         co_return {};
       });
-  (void)co_await ForEach(second.databases.size(), kNotesAtOnce,
-                         [&](std::size_t i) { return Note(cluster, second.databases[i]); });
+  co_await NoteAll(cluster, second.databases);
   co_return second;
 }
 

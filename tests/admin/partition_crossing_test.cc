@@ -201,6 +201,22 @@ TEST_F(PartitionCrossing, TheWholesFigureIsUnknownWhileAnyPartitionsIs) {
   EXPECT_FALSE(rig.Must(PurgeDatabase(Operator(), "big", /*wait=*/false)).done());
 }
 
+// Bug 27.102. The silent host's disk may have gone back.
+TEST_F(PartitionCrossing, NorIsItsLastProofGivenALaterTimeByTheOthers) {
+  ASSERT_TRUE(rig.Must(PurgeDatabase(Operator(), "big", /*wait=*/true)).done());
+  const std::optional<catalog::PurgeProof> last = Wholes(Proved()).front().LastProved();
+  ASSERT_TRUE(last);
+
+  const Partitions records = Records();
+  const auto apart = std::ranges::find_if(
+      records[1].wanted, [&](const NodeName& host) { return !Holds(records[0], host); });
+  ASSERT_NE(apart, records[1].wanted.end());
+  rig.machine(NumberOf(*apart)).LosePower();
+  std::ignore = rig.Must(PurgeDatabase(Operator(), "big", /*wait=*/false));
+  world.RunFor(1min);
+  EXPECT_EQ(Wholes(Proved()).front().LastProved(), last);
+}
+
 TEST_F(PartitionCrossing, ABlockFindsAScriptThatAnotherPartitionRan) {
   host::Tenant tenant = Connect(0);
   const std::string script = "return 7";
