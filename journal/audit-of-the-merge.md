@@ -90,5 +90,5 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | The geo search over the pole has its corner just inside the map | As strict. The very edge is now compared with a real Redis |
 | `ARefusalOfOperationsQuotesTheLimitOfTheWhole` sends two heavy writes, and its share is all of the limit | As strict on the refusal. It no longer shows a share that differs from the whole. T11's "as documented" now has a cap on one request's weight, which 25.33 needed |
 | Tests that reach a host's replicas or its log now go through its shards | Only their calls changed. No test's name was lost |
-| The expected failures of 8.52 and 23.131 became ordinary tests | Stricter: the same loads and bounds |
-| `SlowWorkers.ThatWereFastBefore...` became two tests, with the fix of 8.52 | As strict on lateness. Less on cost: at its short interval nothing now bounds the number of slices, which rose from at most 6 to 24 |
+| The expected failure of 23.131 became an ordinary test | Stricter: the same load and bound, and no host may step aside |
+| `SlowClone`'s source has two replicas, since a clone now has as many as its source | As strict. It now asserts that the clone is on the two slow hosts. The source's purge is checked on two disks, not three |
