@@ -75,7 +75,7 @@ So two shards give 1.35 times the earlier rate, and six 1.77. With six, the host
 | Turning them on | Two fewer than the cores, and one below four cores |
 | Connections | None moves once it is placed: not to a database that has come since, not to its partition's shard, and not away from a full shard. A tenant has one shard's part of the descriptors |
 | Limits of partitions | `AskForRate` and `AskForRoom` are not in `destinations.cc`, so with several shards the shares in the records hold, and don't follow demand |
-| Relayed swaps | A shard makes one by its own copy of `wound_back`, and does not wait for the others to have looked |
+| Relayed swaps | A shard makes one by its own copy of `wound_back`, and does not wait for the others to have looked. Commit 1728b1c8 has an untested cure for this and the row above, and was reverted |
 | Placement | It sees a host as hot as its busiest shard, and can't choose a shard |
 | Narrow links | `Backlogs` sees only the main loop's links, which are idle. And a peer with one shard excuses a late answer by the main loop's lateness, and not by the shard's |
 | Limits that are still a loop's | Permits for elections, replays, handovers and heavy jobs, and the archive's uplink, so a host has N times as many. Memory for requests has a floor of 256 MiB for each |
