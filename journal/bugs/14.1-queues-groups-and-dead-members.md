@@ -17,3 +17,10 @@ The tests are `Costs` and `Consumers` in `host_test`. The simulation missed them
 To let all small growth draw on the allowance would have let producers use it up.
 
 **What is left of 11.104.** A union is still gathered in memory, and not streamed, so its size has a limit.
+
+## 14.5, again
+
+The merge with 0.5 dropped that cure, and its simulated test went on passing by another route. On real processes an entry still took 49 ms beside 800 idle consumers.
+
+An entry now wakes the first 16 consumers of each group. One that finds nothing excuses the rest of its group. Any that still have to look after 10 ms are all woken, in case the first are at a host that has gone.
+The case on real processes then passed its bound of 5 ms. It judged by processor time, so `Consumers.AnEntryCostsNoMoreIfManyAreIdle`, which counts bytes, has taken its place. That and `OneIsServedSoonBehindManyAtAFrozenHost` each fail without their half of the rule.
