@@ -133,6 +133,14 @@ One VM ran them in turn, three times, and was short of processor time in the thi
 | the median second's p99, running over paused | 1.4; 1.9; 2.0 | 2.8; 2.3; 1.8 |
 | CPU for each request at 10,000, us | 394; 404; 399 | 469; 474; 475 |
 
+**The code for shards costs a host with one shard no clear rate.** In five alternating pairs of plain builds, flat out, 92a4dc99 lacks it and 0c4174f1 has it, with other changes.
+
+| median and range | 92a4dc99 | 0c4174f1 |
+| --- | --- | --- |
+| the writing mix, for 6 s | 44.8 (38.1 to 48.3) | 44.4 (42.9 to 47.8) |
+| its CPU for each request, us | 123 (116 to 142) | 131 (129 to 135) |
+| the reading mix, for 3 s | 180 (156 to 202) | 175 (168 to 182) |
+
 ## What stands in the way
 
 **The main job misses its 1.25.** By the windows' medians, rewrites made its p99 1.1 to 2.0 times as long in the four runs with switches, and 1.8 to 2.8 in the last three. Faster code shortens the paused tail as well.
