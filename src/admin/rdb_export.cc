@@ -45,6 +45,7 @@ class Exporter {
     NEAP_CO_LET(const std::vector<Exported> partitions,
                 co_await cluster_.Persevere([&] { return Fetch(); }));
     NEAP_CO_TRY(co_await ChooseVersion(partitions));
+    if (target_.for_valkey) writer_.UseValkeysWords();
     summary_.moment = Instant::max();
     for (const Exported& partition : partitions) {
       NEAP_CO_TRY(co_await WritePartition(partition.image, partition.record.settings));
@@ -56,10 +57,12 @@ class Exporter {
       summary_.needs.push_back(
           fmt::format("Start the server with `--databases {}` or more.", used_families_));
     }
-    if (writer_.needs_redis_7()) {
-      summary_.needs.emplace_back(
+    if (writer_.has_disputed_word()) {
+      summary_.needs.push_back(fmt::format(
           "A stream has a word of exactly 16,378 or 2,097,146 bytes, which servers store in two "
-          "ways. It needs Redis 7: Redis 8.8 and Valkey 9.1 may refuse it.");
+          "ways. {}",
+          target_.for_valkey ? "It is written for Valkey 9.1, and Redis 7 refuses it."
+                             : "It needs Redis 7. For Valkey 9.1, export it with --for-valkey."));
     }
     co_return summary_;
   }

@@ -12,7 +12,7 @@ struct ExportTarget {
   std::function<Result<>(std::string_view)> append;
   // Makes the bytes durable, in place of whatever was there.
   std::function<Result<>()> commit = [] { return Result<>(); };
-  bool for_valkey = false;  // Whose form to give to hash fields that expire, if there are any.
+  bool for_valkey = false;  // Whose form to use where Redis and Valkey differ.
 };
 
 struct ExportSummary {

@@ -120,7 +120,7 @@ void ListpackWriter::Add(std::int64_t number) {
 
 void ListpackWriter::EndElement(std::size_t start) {
   const std::size_t size = elements_.size() - start;
-  const std::size_t groups = GroupsFor(size < 0x80 ? size : size + 1);  // As Redis 7 has it.
+  const std::size_t groups = GroupsFor(pads_sizes_ && size >= 0x80 ? size + 1 : size);
   for (std::size_t left = groups; left-- > 0;)
     elements_.push_back(
         static_cast<char>(((size >> (7 * left)) & 0x7f) | (left + 1 < groups ? 0x80 : 0)));

@@ -37,6 +37,8 @@ class ListpackWriter {
   void Add(std::int64_t number);
   // It is then empty again.
   std::string Finish();
+  // Redis 7 gives a size that is all ones a byte more than it needs, and later servers don't.
+  void set_pads_sizes(bool pads) { pads_sizes_ = pads; }
 
   [[nodiscard]] std::size_t size_bytes() const { return elements_.size(); }
 
@@ -45,6 +47,7 @@ class ListpackWriter {
 
   std::string elements_;
   std::size_t count_ = 0;
+  bool pads_sizes_ = true;
 };
 
 void AppendLittleEndian(std::string& out, std::uint64_t number, std::size_t size);

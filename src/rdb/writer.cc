@@ -135,7 +135,7 @@ Result<> Writer::AddEntry(StreamId id, std::span<const std::string> words) {
   add(words.size() / 2);
   for (const std::string& word : words) {
     node_.Add(word);
-    needs_redis_7_ = needs_redis_7_ || word.size() == 16'378 || word.size() == 2'097'146;
+    has_disputed_word_ = has_disputed_word_ || word.size() == 16'378 || word.size() == 2'097'146;
   }
   add(words.size() + 4);
   if (node_.size_bytes() > kMostNodeBytes) {

@@ -1,7 +1,7 @@
 // rdb/writer.h: writes a snapshot that Redis 7.0 and Valkey load, a piece at a time.
 //
 // Servers disagree about one thing, a word of exactly 16,378 or 2,097,146 bytes in a stream. It is
-// written as Redis 7 has it, which Redis 8.8 and Valkey 9.1 refuse. See journal/rdb-files.md.
+// written as Redis 7 has it, unless Valkey's form is asked for. See journal/rdb-files.md.
 #pragma once
 
 #include <string>
@@ -23,6 +23,9 @@ class Writer {
   // For one value, as DUMP gives it. Of its key, only the type counts.
   [[nodiscard]] static Writer ForPayload();
 
+  // Gives such words the form that Valkey 9.1 and Redis 8.8 take, and Redis 7 refuses.
+  void UseValkeysWords() { node_.set_pads_sizes(false); }
+
   void BeginKey(const Key& key, std::uint64_t count);
   // In its place, for a hash of which some fields expire. That turns kCommon into kRedis74, and
   // fails if the version has been taken already.
@@ -38,8 +41,7 @@ class Writer {
   // What has been written since the last call.
   std::string TakeBytes();
   [[nodiscard]] std::size_t size_bytes() const { return out_.size() + node_.size_bytes(); }
-  // Whether it has written a word that servers disagree about.
-  [[nodiscard]] bool needs_redis_7() const { return needs_redis_7_; }
+  [[nodiscard]] bool has_disputed_word() const { return has_disputed_word_; }
 
  private:
   void Begin(const Key& key, Code code, std::uint64_t count);
@@ -62,7 +64,7 @@ class Writer {
   StreamId first_;
   StreamId node_base_;
   ListpackWriter node_;
-  bool needs_redis_7_ = false;
+  bool has_disputed_word_ = false;
 };
 
 }  // namespace neap::rdb

@@ -83,14 +83,15 @@ class Transfer : public testing::Test {
                      std::make_shared<transfer::MemoryScratch>());
   }
 
-  std::string Export(const std::string& name) {
+  std::string Export(const std::string& name, bool for_valkey = false) {
     std::string file;
     transfer::MemoryScratch scratch;
     const auto append = [&](std::string_view bytes) {
       file += bytes;
       return Result<>();
     };
-    summary = rig.Must(ExportRdb(rig.admin(), name, {"a file", append}, scratch));
+    const ExportTarget target{.place = "a file", .append = append, .for_valkey = for_valkey};
+    summary = rig.Must(ExportRdb(rig.admin(), name, target, scratch));
     return file;
   }
 
@@ -140,6 +141,17 @@ TEST_F(Transfer, SoDoFieldsThatExpireAndTheExportSaysWhatItNeeds) {
     EXPECT_THAT(exported, testing::StartsWith("REDIS0012"));
     EXPECT_THAT(summary.needs, ElementsAre(HasSubstr("Redis 7.4")));
   }
+}
+
+// Bug 27.81. Each server refuses a whole file that has the other's form of the word's size.
+TEST_F(Transfer, AWordThatServersDisagreeAboutIsWrittenForTheOneThatIsAskedFor) {
+  rig.Must(Import(Sample("redis-7.0")));
+  EXPECT_THAT(Export("moved"), HasSubstr(std::string("ww\x00\xff\xff", 5)));
+  EXPECT_THAT(summary.needs, ElementsAre(HasSubstr("--for-valkey")));
+  const std::string for_valkey = Export("moved", true);
+  EXPECT_THAT(for_valkey, HasSubstr("ww\x7f\xff"));
+  EXPECT_EQ(Lines(for_valkey), Lines(Sample("redis-7.0")));
+  EXPECT_THAT(summary.needs, ElementsAre(HasSubstr("Redis 7 refuses it")));
 }
 
 TEST_F(Transfer, ExpiredFieldsReachNoDiskAndTheRestArePurgedOnTime) {

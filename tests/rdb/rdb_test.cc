@@ -111,7 +111,9 @@ TEST(Rdb, ARealServerLoadsWhatIsWritten) {
   const std::string program = os::FindProgram("redis-server").value();
   const os::TemporaryFolder folder = Must(os::TemporaryFolder::Create("neap-rdb"));
   const Snapshot original = Must(Snapshot::Of(Sample("redis-7.0.rdb")));
-  const std::string written = original.Written(Writer::Version::kCommon);
+  // Valkey answers to that name too, and the sample has a word that the two disagree about.
+  const bool valkey = std::filesystem::canonical(program).filename() == "valkey-server";
+  const std::string written = original.Written(Writer::Version::kCommon, valkey);
   Must(os::WritePrivateFile(folder.path() / "dump.rdb", written));
 
   // It checks every collection as it loads it, and saves them as it stops.

@@ -41,8 +41,9 @@ class Snapshot final : public Sink {
     return snapshot;
   }
 
-  [[nodiscard]] std::string Written(Writer::Version version) const {
+  [[nodiscard]] std::string Written(Writer::Version version, bool for_valkey = false) const {
     Writer writer(version);
+    if (for_valkey) writer.UseValkeysWords();
     std::string bytes;
     for (const auto& [key, items, entries, summary, groups] : values) {
       const auto expires = [](const auto& item) { return item.field_expires_ms.has_value(); };

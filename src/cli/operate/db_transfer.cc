@@ -367,7 +367,7 @@ void AddDbTransferCommands(CLI::App& db) {
   out.command.add_option("NAME", out.options.name, "The database")->required();
   AddPath(out.command, "--to", out.options.to, "The RDB file")->required()->type_name("FILE");
   out.command.add_flag("--for-valkey", out.options.for_valkey,
-                       "Write hash fields that expire for Valkey 9, not Redis 7.4");
+                       "Where Valkey 9 and Redis 7 differ, write for Valkey");
   AddYesFlag(out.command, out.options.yes);
   AddTimeoutFlag(out.command, out.options);
 }
