@@ -84,5 +84,42 @@ TEST_F(PartitionLimits, FastWritesToOneSlotAreRefusedOnlyAtTheLimitOfTheWhole) {
   EXPECT_LT(stored, 1.25 * kLimit);
 }
 
+// Bug 27.80. Only files get writes refused, and each partition took what came during its flush.
+TEST_F(PartitionLimits, AFloodFromSlotToSlotGetsNoFurtherPastTheLimitThanWithNoPartitions) {
+  constexpr std::uint64_t kLimit = 8 * kMiB;
+  // As on real hosts, a memtable can hold more than the limit.
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    host::Options options = rig.OptionsOf(host);
+    options.memory_bytes = kGiB;
+    rig.machine(host).Kill();
+    rig.Start(host, std::move(options));
+  }
+  world.RunFor(10s);
+  CreateWith(kLimit, 0);
+  CreateRequest plain = Big();
+  plain.names = {"plain"};
+  plain.partitions = {};
+  plain.settings.max_bytes = kLimit;
+  ASSERT_EQ(Create(plain), "");
+  const auto flood = [&](const std::string& name) {
+    const std::string value(32 * kKiB, 'v');
+    host::Tenant tenant = Connect(0, name);
+    std::uint64_t stored = 0;
+    for (std::uint32_t round = 0; round < 2 * kPartitions * 40; ++round) {
+      std::vector<Words> sets;
+      for (int i = 0; i < 4; ++i) {
+        const std::string tag = KeyIn(round / 40 % kPartitions);
+        sets.push_back({"SET", fmt::format("{}{}.{}", tag, round, i), value});
+      }
+      stored += value.size() * std::ranges::count(Pipe(tenant, sets), "OK");
+    }
+    return stored;
+  };
+  const std::uint64_t whole = flood("plain");
+  const std::uint64_t parted = flood("big");
+  EXPECT_GT(parted, 0.9 * kLimit);
+  EXPECT_LE(parted, whole);
+}
+
 }  // namespace
 }  // namespace neap::admin

@@ -22,6 +22,8 @@ constexpr Duration kLeastPause = 100ms;
 // Sharing out room asks every partition, so it is not tried again at once if there was none.
 constexpr Duration kPauseWithoutRoom = 5s;
 constexpr Duration kRecordPause = 5ms;
+// Of its share. Less than this is not worth a flush, nor a write's wait for one.
+constexpr std::uint64_t kLeastFlushedPart = 16;
 
 }  // namespace
 
@@ -61,8 +63,16 @@ struct LimitShares::Room {
   std::uint64_t file_bytes = 0;
   std::optional<LogIndex> weighed_at;
   Uptime ask_after = Uptime::min();
+  Uptime flush_after = Uptime::min();
   bool asking = false;
   Signal answered;
+
+  // Once it is out of room: whether only a flush keeps writes from being refused.
+  [[nodiscard]] bool OwesFlush(replication::Replicas& replicas, DbId id, Uptime now) const {
+    const std::uint64_t share = replicas.Find(id)->record().settings.max_bytes;
+    return now >= flush_after && file_bytes < share &&
+           replicas.PrimaryOf(id)->engine()->memory_bytes() > share / kLeastFlushedPart;
+  }
 };
 
 struct LimitShares::Whole {
@@ -166,7 +176,8 @@ Task<> LimitShares::MakeRoom(DbId id) {
   const std::shared_ptr<Room> room = rooms_[id];
   for (const Uptime deadline = context_.runtime.Now() + kLongestWait;;) {
     const Uptime now = context_.runtime.Now();
-    if (now >= deadline || now < room->ask_after || !IsOutOfRoom(id, *room)) co_return;
+    if (now >= deadline || !IsOutOfRoom(id, *room)) co_return;
+    if (now < room->ask_after && !room->OwesFlush(replicas_, id, now)) co_return;
     if (!std::exchange(room->asking, true)) scope_.Spawn(GetRoom(id, room));
     co_await io::WaitAtMost(context_.runtime, deadline - now, room->answered);
   }
@@ -193,7 +204,7 @@ Task<> LimitShares::GetRoom(DbId id, std::shared_ptr<Room> room) {
   };
   co_await io::Yield(runtime);
   room->weighed_at.reset();  // A merge or a split may have made its part smaller.
-  if (IsOutOfRoom(id, *room)) {
+  if (runtime.Now() >= room->ask_after && IsOutOfRoom(id, *room)) {
     const std::uint64_t before = own_share();
     const Uptime deadline = runtime.Now() + kAskLimit;
     const std::uint64_t share = (co_await AskFirst(AskForRoom{id})).value_or(0);
@@ -201,6 +212,13 @@ Task<> LimitShares::GetRoom(DbId id, std::shared_ptr<Room> room) {
     while (share > before && own_share() == before && runtime.Now() < deadline)
       co_await io::Sleep(runtime, kRecordPause);
     if (own_share() <= before) room->ask_after = runtime.Now() + kPauseWithoutRoom;
+  }
+  // Otherwise each partition in turn would overshoot by all that comes during its flush.
+  if (IsOutOfRoom(id, *room) && room->OwesFlush(replicas_, id, runtime.Now())) {
+    const auto flush = [](engine::Engine& engine) { return engine.Flush(); };
+    const Result<replication::Served> flushed = co_await replicas_.PrimaryOf(id)->Use(flush);
+    if (!flushed || *flushed != replication::Served::kDone)
+      room->flush_after = runtime.Now() + kPauseWithoutRoom;
   }
   room->asking = false;
   room->answered.NotifyAll();
