@@ -82,6 +82,22 @@ TEST_F(PartitionReportTest, TheTroubleOfAnyIsThatOfTheWhole) {
   EXPECT_THAT(why, testing::Not(testing::AnyOf(HasSubstr("on time"), HasSubstr("can't be found"))));
 }
 
+// Bug 27.82. What one partition has purged may still be in the files of its other half.
+TEST_F(PartitionReportTest, OnlyTheWholeSaysThatItIsPurged) {
+  insight::MakeOverdue(survey.databases[0]);
+  Prove();
+  admin::DatabaseView& child = survey.databases[1];
+  child.record.last_proved = {child.asked, child.proved};
+  ASSERT_LT(survey.databases[0].PurgedThrough(), child.PurgedThrough());
+  const Outcome why = WhyOf("big:1", {&child, 1}, survey);
+  for (const Json& one : {Json(Shown()["partitions"][1]), DatabaseJson(child), why.json}) {
+    EXPECT_EQ(one["purged_through"], Json());
+    EXPECT_EQ(one["last_proved"], Json());
+    EXPECT_THAT(one["why_unknown"].dump(), HasSubstr("neap db show big`"));
+  }
+  EXPECT_THAT(why.text, HasSubstr("purged through unknown: other partitions"));
+}
+
 TEST_F(PartitionReportTest, DoctorNamesItOnce) {
   for (admin::DatabaseView& view : survey.databases) view.record.wanted.resize(2);
   const auto findings = insight::Diagnose(survey, insight::Assess(survey));

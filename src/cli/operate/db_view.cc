@@ -61,7 +61,7 @@ std::string SummaryText(const DatabaseView& view) {
   table.Add({"bytes", fmt::format("{} ({} unflushed)", SizeText(view.TotalBytes()),
                                   SizeText(view.UnflushedBytes()))});
   table.Add({"purged through", PurgedText(view).append(ClockRemark(view))});
-  if (!view.why_unknown.empty()) table.Add({"why unknown", view.why_unknown});
+  if (const std::string why = WhyUnknown(view); !why.empty()) table.Add({"why unknown", why});
   if (view.on_one_machine) table.Add({"clock", kOneClock});
   if (view.Overdue() > Duration::zero()) {
     table.Add(
@@ -216,14 +216,14 @@ std::string PartitionedText(const WholeView& whole) {
   if (whole.front().on_one_machine) summary.Add({"clock", kOneClock});
   summary.Add({"families", Join(settings.families)});
   AddSettingsRows(summary, settings);
-  Table table({"PARTITION", "SLOTS", "STATE", "PRIMARY", "IN SYNC", "BYTES", "PURGED THROUGH"});
+  Table table({"PARTITION", "SLOTS", "STATE", "PRIMARY", "IN SYNC", "BYTES"});
   for (const DatabaseView* view : whole.partitions) {
     std::vector<std::string> slots;
     for (const auto& [first, last] : SlotsOf(whole, *view))
       slots.push_back(fmt::format("{}-{}", first, last));
     table.Add({catalog::PartitionName(whole.name(), PartitionNumber(view->record)), Join(slots),
                State(*view), view->record.config.primary, Join(view->record.config.in_sync),
-               SizeText(view->TotalBytes()), PurgedText(*view)});
+               SizeText(view->TotalBytes())});
   }
   return summary.Text() + RetentionText(settings) + "\n" + table.Text();
 }

@@ -97,6 +97,7 @@ namespace {
 Outcome WhyOfOne(const admin::DatabaseView& view, const admin::Survey& survey) {
   const insight::Explanation explanation = insight::Explain(view, survey);
   const Duration interval = view.record.settings.interval;
+  const std::string unknown = WhyUnknown(view);
   Outcome outcome{WithPurged({{"name", view.record.name},
                               {"time", TimeJson(view.asked)},
                               {"primary", view.record.config.primary},
@@ -107,7 +108,7 @@ Outcome WhyOfOne(const admin::DatabaseView& view, const admin::Survey& survey) {
                   fmt::format("{}\n{} is rewritten every {}, and purged through {}{}{}.\n",
                               FindingsText(explanation.findings), view.record.name,
                               FormatDuration(interval), PurgedText(view).append(ClockRemark(view)),
-                              view.why_unknown.empty() ? "" : ": ", view.why_unknown)};
+                              unknown.empty() ? "" : ": ", unknown)};
   Table table({"FAMILY", "SLICES", "NEXT REWRITE", "WHY THEN"});
   for (const auto& [family, why] : explanation.rewrites) {
     table.Add({family.name, std::to_string(family.slices),

@@ -11,6 +11,7 @@
 #include "admin/catalog_loss.h"
 #include "admin/sight.h"
 #include "admin/storing.h"
+#include "catalog/partitions.h"
 #include "cli/cluster_file.h"
 #include "os/environment.h"
 
@@ -158,7 +159,14 @@ static Json WithPurged(Json object, Instant through, const std::string& why_unkn
   return object;
 }
 
+std::string WhyUnknown(const admin::DatabaseView& view) {
+  if (!view.record.partition) return view.why_unknown;
+  return fmt::format("other partitions' files may hold its keys, so see `neap db show {}`",
+                     catalog::WholeName(view.record.name));
+}
+
 std::string PurgedText(const admin::DatabaseView& view) {
+  if (view.record.partition) return PurgedText(purge::kUnknown, std::nullopt, view.asked);
   return PurgedText(view.PurgedThrough(), view.Account().LastProved(), view.asked);
 }
 
@@ -171,6 +179,9 @@ std::string_view ClockRemark(const admin::DatabaseView& view) {
 }
 
 Json WithPurged(Json object, const admin::DatabaseView& view) {
+  if (view.record.partition)
+    return WithPurged(std::move(object), purge::kUnknown, WhyUnknown(view), view.on_one_machine,
+                      {});
   return WithPurged(std::move(object), view.PurgedThrough(), view.why_unknown, view.on_one_machine,
                     view.Account().LastProved());
 }

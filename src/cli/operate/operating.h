@@ -87,9 +87,10 @@ Task<Result<catalog::ClusterSettings>> ChangeSettings(
 // Unix seconds, or null for purge::kUnknown.
 [[nodiscard]] Json FigureJson(Instant purged_through);
 // How far a database is purged, for a view from admin::Prove. If that is unknown, the text has the
-// last proof in its place.
+// last proof in its place. A partition has neither, since others' files may hold its keys.
 [[nodiscard]] std::string PurgedText(const admin::DatabaseView& view);
 [[nodiscard]] std::string PurgedText(const admin::WholeView& whole);
+[[nodiscard]] std::string WhyUnknown(const admin::DatabaseView& view);
 // To follow such a time. Empty unless all of the hosts are on one machine.
 [[nodiscard]] std::string_view ClockRemark(const admin::DatabaseView& view);
 // Adds `purged_through`, `why_unknown`, `one_clock` and `last_proved` to an object.
