@@ -11,6 +11,15 @@ The moment just before the salvage still restores, with the keys that it gave up
 
 **What lost**, untried. Refusing in the restore: a site's restore can't name an earlier moment. Counting salvages in the manifest: it is exact, but needs a new field in every edit's path.
 
-**What is left.** If a snapshot is taken between a step's entry and its edit, or the primary changes there, a moment within that same step may still lack the step's loss.
-
 **The test.** `ArchivedLog.DoesNotLeadAcrossASalvage`.
+
+## 27.83: two ways round that fix
+
+They had been thought to spoil only moments within one step. But if the command died there, no later entry ended the log, and restores had the lost keys until the next snapshot.
+
+| the way | the fix | test |
+| --- | --- | --- |
+| A snapshot was taken between a step's entry and its edit | A snapshot that ends while a step runs fails, and is taken again. The entry is logged again just before the step | `SlowSalvage.IsNotUndoneByASnapshotFromItsMidst` |
+| A new primary went on with the log from that entry | It first reads the last segment, and does not go on if a salvage ended that | `SlowSalvage.NorByNewPrimariesThatGoOnWithTheLog` |
+
+**The cost.** After a failover, one more read of the store for each database that has a log. A backup, a clone or an export can't take its moment during a step.

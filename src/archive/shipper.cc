@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/salvage_entry.h"
 #include "base/codec.h"
-#include "collections/collection.h"
-#include "engine/writes.h"
 #include "io/crunch.h"
 
 namespace neap::archive {
@@ -14,16 +13,6 @@ constexpr std::size_t kBytesAtOnce = 256 * kKiB;  // In one turn of the loop.
 constexpr std::size_t kSegmentBytes = 8 * kMiB;
 // As the index of a chain's end.
 constexpr LogIndex kBroken = replication::kMaxIndex;
-
-// A salvage takes keys away with no write, so later writes don't fit an earlier snapshot. It logs
-// such an entry before each of its steps, and after the last.
-bool IsOfSalvage(const replication::Entry& entry, FamilyIndex hidden) {
-  constexpr std::size_t kMostBytes = engine::kWriteOverheadBytes + collections::kUnmendedKey.size();
-  if (entry.part != replication::Part::kWhole || entry.body.size() > kMostBytes) return false;
-  std::string_view writes = entry.body.view();
-  const engine::Write first = engine::TakeWrite(writes);
-  return first.family == hidden && first.entry.key == collections::kUnmendedKey;
-}
 
 }  // namespace
 

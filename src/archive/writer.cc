@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "archive/chain.h"
+#include "archive/salvage_entry.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 
@@ -81,6 +82,17 @@ Shipper::End EndOf(const Contents& contents) {
   const std::vector<SegmentName> log = LogAfter(contents, newest);
   if (log.empty()) return {newest.stamp.position, newest.stamp.position.index, ToString(newest)};
   return {log.back().end, log.back().end.index, ToString(log.back())};
+}
+
+// Whether the store's log may go on from its end. An earlier primary may have ended it for good.
+Task<Result<bool>> MayGoOn(const Vault& vault, DbId id, const Contents& contents) {
+  const std::vector<SegmentName> log = LogAfter(contents, contents.snapshots.back());
+  if (log.empty()) co_return true;
+  const Result<Segment> last = co_await vault.GetSegment(id, log.back());
+  if (!last && last.error().kind == ErrorKind::kDamaged) co_return false;
+  if (!last) co_return Failure(last.error());
+  co_return last->writes.empty() ||
+      !IsOfSalvage(last->writes.back().entry, last->record.settings.hidden_family());
 }
 
 void Note(std::optional<Uptime>& since, bool is_so, Uptime now) {
@@ -374,11 +386,15 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
     if (got && archived_.series == terms.series) newest = *std::move(got);
     shipper_.tally().floor = std::min(shipper_.tally().floor, LogFloor(contents));
   }
+  bool resumes = newest && !listed_;
+  if (resumes && replica_->store().recent().Has(EndOf(contents).position)) {
+    NEAP_CO_LET(resumes, co_await MayGoOn(vault, holding_.id, contents));
+  }
   if (!Fits(vault.settings())) co_return {};
   archived_digest_.reset();
   if (newest && HasItsParts(*newest, contents) && EndOf(contents).position >= stored) {
     if (!HasUnfinishedSnapshot(contents)) archived_digest_ = Digest(*newest);
-    if (!listed_) Resume(contents, *newest);
+    if (resumes) Resume(contents, *newest);
   } else {
     base_.reset();
   }

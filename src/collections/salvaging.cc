@@ -128,8 +128,11 @@ Task<Result<engine::Salvaged>> SalvageStep(io::Runtime& runtime, engine::Engine&
   }
   Scales scales(runtime, engine);
   const std::vector<FileInfo> held = engine::Files(manifest);
-  if (std::ranges::find_first_of(held, files, {}, &FileInfo::id) != held.end())
+  if (std::ranges::find_first_of(held, files, {}, &FileInfo::id) != held.end()) {
     NEAP_CO_TRY(co_await scales.Before());
+    // The archive may have taken a snapshot meanwhile, and its log must end after that too.
+    NEAP_CO_TRY(co_await AnnounceLoss(engine, manifest, files));
+  }
   NEAP_CO_LET(salvaged, co_await engine.Salvage(std::move(files), std::move(mend)));
   auto rest = salvaged.files > 0 ? scales.After() : MendAll(runtime, engine);
   NEAP_CO_LET(const std::uint64_t cut_off_bytes, co_await std::move(rest));

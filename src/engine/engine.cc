@@ -487,7 +487,12 @@ std::optional<LogIndex> Engine::Glance(GlanceDepth depth, engine::Glance::Clock 
 
 Task<Result<>> Engine::Flush() { co_return co_await parts_->flusher.Flush(); }
 
-Task<Result<Snapshot>> Engine::TakeSnapshot() { co_return co_await parts_->flusher.TakeSnapshot(); }
+Task<Result<Snapshot>> Engine::TakeSnapshot() {
+  NEAP_CO_LET(Snapshot snapshot, co_await parts_->flusher.TakeSnapshot());
+  // It may have the entry that announced a loss, and lack the loss. Later writes would not fit it.
+  if (parts_->salvager.busy()) co_return Fail(ErrorKind::kUnavailable, "it is being salvaged");
+  co_return snapshot;
+}
 
 Task<Result<Snapshot>> Engine::Cede(Cession cession) {
   co_return co_await parts_->cessions.Cede(std::move(cession));

@@ -1,5 +1,7 @@
 #include "engine/salvager.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -49,6 +51,8 @@ Task<Result<bool>> CopyBlock(const RunFile& run, const table::BlockSpan& block,
 }  // namespace
 
 Task<Result<Salvaged>> Salvager::SalvageOne(std::span<const FileId> files, const Mend& mend) {
+  ++steps_;
+  const absl::Cleanup end = [this] { --steps_; };
   const Result<Salvaged> salvaged = co_await Step(files, mend);
   for (const SliceRef& slice : std::exchange(condemned_, {})) slice->condemned = false;
   if (!salvaged || salvaged->files == 0) mended_.clear();

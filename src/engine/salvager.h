@@ -31,6 +31,7 @@ class Salvager {
   // Replaces one of the files, or a few that must go together, if any is still in the manifest and
   // still damaged once `mend` has had it.
   Task<Result<Salvaged>> SalvageOne(std::span<const FileId> files, const Mend& mend);
+  [[nodiscard]] bool busy() const { return steps_ > 0; }
 
  private:
   using Lost = std::set<RunRef>;
@@ -64,6 +65,7 @@ class Salvager {
   const Context& context_;
   Tree& tree_;
   Editor& editor_;
+  std::size_t steps_ = 0;            // Under way.
   std::set<FileId> mended_;          // By this salvage, as far as they could be.
   std::vector<SliceRef> condemned_;  // By this step.
 };

@@ -66,6 +66,53 @@ TEST_F(ArchivedLog, DoesNotLeadAcrossASalvage) {
   EXPECT_EQ(Ask(before, {"DBSIZE"}), std::to_string(kKeys + 1));
 }
 
+// Bug 27.83. A step of a salvage is slow, and its command dies before the next.
+struct SlowSalvage : ArchivedLog {
+  void SetUp() override {
+    Must(admin::SetArchive(admin(), {.every = 2s}));
+    Must(admin::ChangeDatabase(admin(), "acme", {{.compression = Compression::kNone}}));
+    Fill(3, kKeys, std::string(300, 'v'));
+    Must(admin::PurgeDatabase(admin(), "acme", true));
+    world().RunFor(10s);
+    for (std::size_t host = 0; host < kHosts; ++host) {
+      for (const std::string& path : machine(host).disk().Paths()) {
+        if (path.starts_with("files/")) machine(host).disk().FlipBit(path, 100);
+      }
+    }
+    const host::Salvage step{Record().id, Must(admin::FindLostFiles(admin(), "acme"))};
+    SetLatency({200ms, 300ms});
+    ASSERT_EQ(Must(admin().Call(Record().config.primary, step, 10min)).files, 1);
+    SetLatency(sim::Disk::Conditions().latency);
+  }
+  void SetLatency(sim::Latency latency) {
+    for (std::size_t host = 0; host < kHosts; ++host)
+      machine(host).disk().conditions().latency = latency;
+  }
+  void ExpectNoRestoreUndoesIt(Instant at) {
+    world().RunFor(30s);
+    ASSERT_EQ(Do(3, {"EXISTS", "key-0"}), "0");
+    EXPECT_THAT(Ask(at, {"EXISTS", "key-0"}), testing::AnyOf("0", HasSubstr("gap")));
+    EXPECT_EQ(Ask(Write({"SET", "last", "1"}), {"EXISTS", "key-0", "later", "last"}), "2");
+  }
+};
+
+TEST_F(SlowSalvage, IsNotUndoneByASnapshotFromItsMidst) {
+  ExpectNoRestoreUndoesIt(Write({"SET", "later", "1"}));
+}
+
+// The step has logged two entries, and each successor could ship up to one more.
+TEST_F(SlowSalvage, NorByNewPrimariesThatGoOnWithTheLog) {
+  const Instant after = Write({"SET", "later", "1"});
+  const auto objects = [this] { return Objects("log").size() + Objects("snapshot").size(); };
+  const std::size_t before = objects();
+  const std::size_t first = Record().config.primary.back() - '0';
+  machine(first).Kill();
+  ASSERT_TRUE(world().RunUntil([&] { return objects() > before; }));
+  Restart(first);
+  machine(Record().config.primary.back() - '0').Kill();
+  ExpectNoRestoreUndoesIt(after);
+}
+
 TEST_F(ArchivedLog, NeedsNoFlush) {
   for (int i = 0; i < 5; ++i, world().RunFor(20s)) Write({"INCR", "k"});
   EXPECT_THAT(Objects("file"), IsEmpty());
