@@ -46,7 +46,7 @@ Partitions have different followers, so pausing those of one stops only that one
 
 ## Limits that were seen, and left
 
-- A flood that goes from slot to slot got 69 MiB into a quota of 20 MiB with 8 partitions, and 43 with none, since only files count against it. Before quotas were shared by demand it got 24.
+- A flood that goes from slot to slot got 69 MiB into a quota of 20 MiB with 8 partitions, and 43 with none, since only files count against it. Before quotas were shared by demand it got 24. That has since been fixed, as [27.80](bugs/27.80-a-flood-from-slot-to-slot.md).
 - After a loss of the catalog, a rewind from before it can't be undone. The manual now says so.
 - By reading, `db set --replicas` that is killed between two partitions leaves the later ones as they were, until it is run again. The manual now says so.
-- By reading, the `purged_through` of one partition covers only its own files. After a split its parent's may hold its keys too, so only the whole's figure answers for a key.
+- By reading, the `purged_through` of one partition covers only its own files. After a split its parent's may hold its keys too, so only the whole's figure answers for a key. A partition now has none ([27.82](bugs/27.80-a-flood-from-slot-to-slot.md#2782-a-partition-had-a-purged_through-of-its-own)).

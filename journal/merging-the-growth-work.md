@@ -57,7 +57,7 @@ Each test was seen to fail with its fix taken out, unless the row says otherwise
 | of the growth work | why | what it costs |
 | --- | --- | --- |
 | [Rounds](rounds.md), whose code is in [rounds.patch](rounds.patch) | A round ran with no caller. So nobody looked for a closed client, workers did not wait out an outage, and one client's pop excused another's growth. They had also caused 16.175 | They had taken `SET` from 68,000 to 101,000 a second with 4 tenants, and gained nothing clear with 64. [Forwarded reads](forwarding.md) lose their sharing too |
-| Its cure of 14.5 | It was part of its own lines of blocked clients, and 0.5's won | 14.5 stays open |
+| Its cure of 14.5 | It was part of its own lines of blocked clients, and 0.5's won | 14.5 needed a new cure, 29c41f8f |
 | Its room for small neighbours on a full disk | 0.5 has a ceiling | |
 | Its watch for a standstill, and its doubt of drift | 0.5 [needs no detection](bugs/20.15-clocks-that-stood-still.md) | |
 | Its replay, which put awaited databases first | 0.5's replay stands | That priority |
@@ -99,13 +99,17 @@ The second reader was a model that had written none of this. It compared each te
 
 | state | bugs |
 | --- | --- |
-| fixed; `bugs/` has their pages | 17.120, 25.10 to 25.17, 25.19 to 25.26, 25.32 to 25.43 |
-| fixed in part | 25.18 (the rest is 26.130) |
-| open | 17.60, and the costs of large fleets and overloads |
+| fixed; `bugs/` has their pages | 17.120, 25.10 to 25.14, 25.16, 25.17, 25.19 to 25.22, 25.24, 25.26, 25.32 to 25.43 |
+| [fixed](large-fleets.md) | 17.60, 17.63, 17.64 |
+| fixed in part | 25.15, 25.23, 25.25, 25.18 (the rest is 26.130), 17.61 |
+| found after the merge, and fixed | 27.1, 27.10, [27.100 to 27.102](audit-of-the-merge.md), [27.120 to 27.127](checks-of-the-merged-work.md), [27.80 to 27.82](bugs/27.80-a-flood-from-slot-to-slot.md), [27.83](bugs/27.125-a-restore-across-a-salvage.md#2783-two-ways-round-that-fix) |
+| open | 15.1, 16.76, 16.170 to 16.173, 17.1, 17.20, 17.121 |
 
-The README's [known issues](../README.md#known-issues) have a row for each that is left. None of those rows has an expected failure yet.
+The README's [known issues](../README.md#known-issues) have a row for each that is left, and mark those that have no expected failure.
 
-## What has been run
+## What was run, and what failed
+
+These runs are from before all of it was built together.
 
 | tree | result |
 | --- | --- |
@@ -114,12 +118,15 @@ The README's [known issues](../README.md#known-issues) have a row for each that 
 | the archive's fixes, on d3140005 | `archive_test`, `objects_test`, `test_archive.py`, `test_usage.py` and 54 seeds passed. Their merge with 97b66b56 has not been built |
 | the audit's code | flake8, mypy and `test_audit_*.py` pass. One short trial ran to its end on d3140005: seed 2650, with `--drills 0 --aimed 0 --storm 10 --only split`, on a machine that was short of CPU. 35 promises held, 12 held in part, and 3 were broken |
 
-These failures are open:
+It was first built whole at fefd8cb3, with no change.
 
-| what fails | what is known |
+| what failed | what became of it |
 | --- | --- |
-| `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup` | It is an expected failure that no longer fails. So 14.5 may be fixed |
-| `ScheduleTest.InEverySlice`, `ATemplatesTenant...` | They ran past a limit of 400 s at a load of 120, and were not run again |
+| `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup`, an expected failure | 29c41f8f cures 14.5 in the simulation, and it is an ordinary test |
+| `ScheduleTest.InEverySlice` and `ATemplatesTenant...` ran past a limit of 400 s, at a load of 120 | They have since passed, with all 1,169 tests of `admin`. They still time out on a machine that is starved |
+| `SlowStore.HoldsUpNoPurge` | [27.1](bugs/27.1-a-slow-store-that-follows-the-rewrites.md), fixed |
+| Two cases of `PartitionReportTest` | They read figures that had not been proved. They now prove them |
+| `Rdb.ARealServerLoadsWhatIsWritten`, with Valkey in the place of Redis | 27.81, fixed |
 
 The audit's findings under P17, W18 and W28 have been [traced](audit-of-the-merge.md).
 
@@ -128,12 +135,15 @@ The audit's findings under P17, W18 and W28 have been [traced](audit-of-the-merg
 The growth work had rewritten it to be shorter, and 0.5 had added a sentence for each fix. Its structure was kept, and each of those sentences was carried over.
 Its page of known issues went into the README's. Its changelog for 0.4 lost to the released one, and its new entries are under 0.6.
 
-## What is left
+## What was left
 
-- **Build it, run every test, and mend the failures above.** The merge, the archive's fixes and those of imports were made side by side, and have never been built together.
-- The growth work cures 14.4 and 13.7, but `tests/known_issues/test_slowness.py` and the README still have them as open. Run those two tests, and then make them ordinary.
-- A blocked try's time is left out of the latency figures and the slow log, since it may stay at its primary.
-- **Nothing has been timed since the merge.** The manual's figures are of the growth work, with rounds. `mixed`, `wide` and `cold` should be within a tenth of 15675624, or this journal should name the fix that costs more.
-- **3,000 fresh seeds, and a full audit,** with a tenant that splits and the archive on.
-- The archive's replay joins a transaction's parts in one go on the loop, since 0.5's `Joiner` does not rest.
-- `.ci/run` should clear the tests' folders between its stages. A full disk is the likeliest cause of the growth work's last refusal.
+| after the merge | what became of it |
+| --- | --- |
+| Build it, run every test, and mend the failures | See above |
+| The growth work cures 14.4 and 13.7, so make their tests ordinary | **Open.** As far as is known both still fail on real processes. They keep their rows and their expected failures |
+| A blocked try's time is left out of the latency figures and the slow log, since it may stay at its primary | It stays so, and the changelog says it |
+| Nothing had been timed. The manual's figures are of the growth work, with rounds. `mixed`, `wide` and `cold` should be within a tenth of 15675624, or this journal should name the fix that costs more | **Open.** That comparison is not recorded. A [fleet of 1,200 hosts](where-the-time-goes.md) has been timed |
+| 3,000 fresh seeds | **In part.** Several runs of up to 500 passed, on several commits |
+| A full audit, with a tenant that splits and the archive on | **In part.** [Four trials](audit-of-the-merge.md#runs) ran, on a machine too busy to judge times |
+| The archive's replay joins a transaction's parts in one go on the loop, since 0.5's `Joiner` does not rest | Not changed |
+| `.ci/run` should clear the tests' folders between its stages. A full disk is the likeliest cause of the growth work's last refusal | It does |

@@ -23,5 +23,5 @@ and Redis 8.8 and Valkey 9.1 do not. With `sanitize-dump-payload yes`, each pair
 The larger size was not tried.
 
 The reader takes both, since the longer form begins with a zero. The writer uses listpacks only for streams, where nothing else will do, and a word has only one
-encoding. So a stream with a word of exactly 16,378 bytes can't be written for both. It is written for Redis 7, and an export must say so. With the other form,
+encoding. So a stream with a word of exactly 16,378 bytes can't be written for both. It is written for Redis 7, or with `--for-valkey` in the other form, and an export says which. With the other form,
 Redis 8.8 and Valkey 9.1 loaded the whole sample and saved it unchanged.

@@ -1,6 +1,6 @@
 # The work that 0.5 left out
 
-It has since been [merged into 0.6](merging-the-growth-work.md). This page is as it stood at 0.5.
+It has since been [merged into 0.6](merging-the-growth-work.md). The [last section](#what-became-of-them) says what became of its bugs. The rest is as it stood at 0.5.
 
 After 0.4 came partitions, the archive, import, expiring hash fields and faster paths. CI refused that work three times, each time for a different test that failed only now and then.
 Version 0.5 only fixes bugs, so it starts from 41716b6 again.
@@ -10,10 +10,10 @@ Version 0.5 only fixes bugs, so it starts from 41716b6 again.
 | 15675624 | all of that work, as one commit, since its own were not recovered. Its journal is the source of this page |
 | 39864d98 | puts the tree back to 41716b6. |
 | 304aff96 | that work merged with 0.5 and the rules of 0.6, as format 6, with its manual, and with fixes for most of its bugs in rewinds, restores and imports |
-| 960bec01 | takes it out again. **Revert this one to bring the work back** |
+| 960bec01 | takes it out again |
+| fefd8cb3 | brings it back, for 0.6 |
 
-`git show 304aff96:journal/merging-the-growth-work.md` says what was done, which tests fail, and what is left. Its last merges have not been built together.
-It may not ship yet: 17.60 and parts of 25.13, 25.15, 25.18, 25.23, 25.25 and 25.26 are open, and one audit of it saw counts of keys disagree, which has not been traced.
+304aff96 could not ship. Its last merges had not been built together. 17.60 and parts of 25.13, 25.15, 25.18, 25.23, 25.25 and 25.26 were open, and one audit of it saw counts of keys disagree.
 
 ## Its bugs that 0.4 has too
 
@@ -38,7 +38,7 @@ Its test, `test_forwarded_floods_on_large_values_that_are_not_cached`, passes wi
 
 **Seed 11009960** was replayed on 15675624. The simulation had made the pool's only worker garble its patches for good, and no job fell back to a whole file. That is 21.100 here, and is fixed.
 
-## Open in that work alone
+## What was open in that work alone
 
 | bug or seed | what was seen |
 | --- | --- |
@@ -52,3 +52,14 @@ Its test, `test_forwarded_floods_on_large_values_that_are_not_cached`, passes wi
 | 17.2, 16.173 | New commands fail until an upgrade is finished; a restart costs the archive 11 requests for each database |
 
 A second reader found that it had weakened some expected failures rather than fixed them: in `one_way_test`, `crowded_test`, two clock cases and the schedule's limits.
+
+## What became of them
+
+| bug or seed | in 0.6 |
+| --- | --- |
+| 17.60, 17.63, 17.64 | [Fixed](large-fleets.md) |
+| 17.120; the split that "would need 0B more" ([25.34](bugs/25.34-a-split-that-needed-nothing-more.md)); 25.13 and 25.26 | Fixed |
+| 17.2 | New commands get a clear refusal until the upgrade is finished |
+| The counts that disagreed | [The audit's own race](audit-of-the-merge.md#two-findings-of-seed-2650), most likely |
+| The five untraced seeds | No tracing of them is recorded. 11001166 and 11012261 look like [a refusal during a salvage](audit-of-the-merge.md#other-tests-that-changed), which is not proved |
+| 17.61, 17.20, 16.170 to 16.173, 16.76, 15.1, 17.121, 14.4, and parts of 25.15, 25.18, 25.23 and 25.25 | Open: see the [known issues](../README.md#known-issues), which also say how far 8.52 and 14.5 are cured |

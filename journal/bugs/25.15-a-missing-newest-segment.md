@@ -11,5 +11,6 @@
 **What lost.** Having the primary archive the present, as for a time. That would fail while the store takes no writes, which is when the newest stored moment is wanted.
 
 **What is left.** With no primary to ask, as for a dropped database or a lost site, nothing can tell. The command prints the moment that it restored.
+That is open, and `LostSite.ShouldSayThatItsNewestSegmentIsMissing` is its expected failure.
 
 **The test.** `ArchivedLog.WithASegmentMissingOrDamagedNamesItAndCreatesNothing`, which had left out the last segment.

@@ -9,5 +9,6 @@
 **What lost.** A field in the record, for hosts to count by. A host that only forwards a tenant's requests would have had to learn it with each login.
 
 **What is left.** Without the catalog, `usage` gives a row for each rewind, and says so. A catalog that is rebuilt has forgotten earlier rewinds. After the loss of the site, a database has a new id.
+That is open, and `Rewind.ShouldLeaveOneRowOfUsageAfterARebuildToo` is its expected failure.
 
 **The test.** `Rewind.KeepsTheTenantsIdAndItsRowOfUsage`.

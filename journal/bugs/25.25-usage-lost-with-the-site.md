@@ -10,5 +10,6 @@ A sheet's versions replace one another, so restoring twice counts nothing twice.
 **What lost.** Uploading within `--every`. Stored bytes are counted while tenants are idle, so each host would send requests every minute for ever.
 
 **What is left.** Up to an hour of usage is lost. A restored database has a new id, so it has two rows for a period that spans the loss.
+That is open, and `LostSite.ShouldBringBackTheUsageOfItsLastHour` is its expected failure.
 
 **The test.** `LostSite.BringsBackItsUsage`.

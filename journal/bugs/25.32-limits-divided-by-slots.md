@@ -18,6 +18,6 @@
 | One bucket of operations at the first partition | A round trip for each batch, and no service without that host |
 | Leases for bytes too | Stored bytes don't lapse. The others would keep their old room, and the whole could reach twice its limit |
 
-**The cost.** A partition that has been idle starts with its share by slots, and a share that is cut holds until its next renewal. So the whole can exceed its limit for up to half a second. A full database has its partitions measured every 5 s while it is written.
+**The cost.** A partition that has been idle starts with its share by slots, and a share that is cut holds until its next renewal. So the whole can exceed its limit for up to half a second. A full database has its partitions measured every 5 s while it is written. It also let a flood get further past `--max-bytes`, until [27.80](27.80-a-flood-from-slot-to-slot.md).
 
 **The tests.** `PartitionLimits.*` and `Demands.*`.

@@ -1,6 +1,9 @@
 // Rewinds, and the restore of a lost site.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
+#include "admin/recovery.h"
 #include "admin/rewinding.h"
 #include "admin/site_restore.h"
 #include "admin/splitting.h"
@@ -278,6 +281,21 @@ TEST_F(Rewind, KeepsTheTenantsIdAndItsRowOfUsage) {
   EXPECT_EQ(rows().size(), 2);
 }
 
+TEST_F(Rewind, ShouldLeaveOneRowOfUsageAfterARebuildToo) {
+  for (int i = 0; i < 2; ++i) {
+    Must(To(first));
+    Do(4, {"GET", "key-0"});
+  }
+  world().RunFor(30s);  // The hosts erase what was replaced.
+  world().consensus().Wipe();
+  world().RunFor(5s);
+  Reconnect();
+  Must(admin::RebuildCatalog(admin(), false));
+  const std::size_t rows = Must(admin::SumUsage(admin(), 0, UINT64_MAX)).rows.size();
+  ASSERT_GT(rows, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, 1) << "bug 25.23", "bug 25.23");
+}
+
 // Bug 25.19.
 // Bug 27.121. The second rewind must not hide the first's original.
 TEST_F(Rewind, ProvesNoPurgeWhileAHostThatHadTheOriginalIsAway) {
@@ -543,6 +561,35 @@ TEST_F(LostSite, NeedsNoLabel) {
 }
 
 // Bug 25.25.
+TEST_F(LostSite, ShouldBringBackTheUsageOfItsLastHour) {
+  std::uint64_t requests = 0;
+  After([&](Rig& lost, Instant) {
+    requests = lost.Must(admin::SumUsage(lost.admin(), 0, UINT64_MAX)).rows.at(0).usage.requests;
+    lost.world().RunFor(10 * Rig::kEvery);
+  });
+  ASSERT_TRUE(Restore());
+  std::uint64_t restored = 0;
+  for (const host::UsageRow& row : rig->Must(admin::SumUsage(rig->admin(), 0, UINT64_MAX)).rows)
+    restored += row.usage.requests;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored, requests) << "bug 25.25", "bug 25.25");
+}
+
+TEST_F(LostSite, ShouldSayThatItsNewestSegmentIsMissing) {
+  After([](Rig& lost, Instant) {
+    lost.RewriteSeldom();
+    lost.world().RunFor(10 * Rig::kEvery);
+    const std::vector<std::string> earlier = lost.Objects("log");
+    ASSERT_EQ(lost.Do(3, {"SET", "newest", "1"}), "OK");
+    lost.world().RunFor(2 * Rig::kEvery);
+    ASSERT_EQ(lost.Objects("log").size(), earlier.size() + 1);
+    for (const std::string& name : lost.Objects("log")) {
+      if (std::ranges::count(earlier, name) == 0) lost.bucket.objects.erase(name);
+    }
+  });
+  const std::string why = WhyNotRestored("acme");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(why, HasSubstr("is missing")) << "bug 25.15", "bug 25.15");
+}
+
 TEST_F(LostSite, BringsBackItsUsage) {
   std::uint64_t requests = 0;
   After([&](Rig& lost, Instant) {
