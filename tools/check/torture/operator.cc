@@ -268,16 +268,16 @@ Task<Result<>> Operator::ChangeReplicas(const Tenant& tenant) {
 }
 
 // The command would wait for any destroyed host, which can be removed only after this.
-Task<Result<>> Operator::PutReplicasBack(const Tenant& tenant) {
+Task<Result<>> Operator::PutReplicasBack(DbId id) {
   const std::size_t usual = cluster_.setup().cluster.replicas;
-  NEAP_CO_LET(const catalog::Database record, cluster_.Record(tenant.id));
-  if (record.wanted.size() == usual) co_return {};
+  NEAP_CO_LET(const catalog::Database record, cluster_.Record(id));
+  if (record.dropped || record.wanted.size() == usual) co_return {};
   co_return co_await desk_.Insist(
       "db set --replicas, without its wait", [&](Session& session) -> Task<Result<>> {
         admin::ReplicaCounter counter(session);
         co_await counter.ConsultHosts();
         NEAP_CO_TRY(co_await session.Update(
-            tenant.id, [&](catalog::Database& latest) { return counter.Set(latest, usual); }));
+            id, [&](catalog::Database& latest) { return counter.Set(latest, usual); }));
         co_return {};
       });
 }
@@ -449,7 +449,11 @@ Task<Result<>> Operator::TidyUp() {
       return admin::DropDatabase(session, record.id);
     }));
   }
-  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(co_await PutReplicasBack(tenant));
+  for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(co_await PutReplicasBack(tenant.id));
+  // Partitions and copies have as many as their source had.
+  for (const catalog::Database& record : cluster_.Records()) {
+    if (!record.dropped) NEAP_CO_TRY(co_await PutReplicasBack(record.id));
+  }
   asked_for_two_ = false;
   for (const Node* host : cluster_.hosts()) {
     if (!host->destroyed) continue;

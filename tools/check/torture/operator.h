@@ -62,7 +62,7 @@ class Operator {
   Task<Result<>> ExportAndImport(const Tenant& tenant);
 
   Task<Result<>> Examine(const Tenant& source, catalog::Database copy, Uptime from, Uptime to);
-  Task<Result<>> PutReplicasBack(const Tenant& tenant);
+  Task<Result<>> PutReplicasBack(DbId id);
   Task<Result<>> RebuildCatalog();
   Task<Result<>> DropSetAside(std::string name);
   void Note(Result<> result);
