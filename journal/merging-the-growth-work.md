@@ -57,7 +57,7 @@ Each test was seen to fail with its fix taken out, unless the row says otherwise
 | of the growth work | why | what it costs |
 | --- | --- | --- |
 | [Rounds](rounds.md), whose code is in [rounds.patch](rounds.patch) | A round ran with no caller. So nobody looked for a closed client, workers did not wait out an outage, and one client's pop excused another's growth. They had also caused 16.175 | They had taken `SET` from 68,000 to 101,000 a second with 4 tenants, and gained nothing clear with 64. [Forwarded reads](forwarding.md) lose their sharing too |
-| Its cure of 14.5 | It was part of its own lines of blocked clients, and 0.5's won | 14.5 needed a new cure, 29c41f8f |
+| Its cure of 14.5 | It was part of its own lines of blocked clients, and 0.5's won | 14.5 needed [a new cure](bugs/14.1-queues-groups-and-dead-members.md#145-again) |
 | Its room for small neighbours on a full disk | 0.5 has a ceiling | |
 | Its watch for a standstill, and its doubt of drift | 0.5 [needs no detection](bugs/20.15-clocks-that-stood-still.md) | |
 | Its replay, which put awaited databases first | 0.5's replay stands | That priority |
@@ -122,7 +122,7 @@ It was first built whole at fefd8cb3, with no change.
 
 | what failed | what became of it |
 | --- | --- |
-| `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup`, an expected failure | 29c41f8f cures 14.5 in the simulation, and it is an ordinary test |
+| `Consumers.AnEntryShouldWakeOnlyTheFirstFewOfEachGroup`, an expected failure | It is an ordinary test since 29c41f8f. On real processes 14.5 needed [more](bugs/14.1-queues-groups-and-dead-members.md#145-again) |
 | `ScheduleTest.InEverySlice` and `ATemplatesTenant...` ran past a limit of 400 s, at a load of 120 | They have since passed, with all 1,169 tests of `admin`. They still time out on a machine that is starved |
 | `SlowStore.HoldsUpNoPurge` | [27.1](bugs/27.1-a-slow-store-that-follows-the-rewrites.md), fixed |
 | Two cases of `PartitionReportTest` | They read figures that had not been proved. They now prove them |

@@ -63,12 +63,12 @@ The data fits in memory. These are three runs of 10 s, alternating with 88f17705
 
 So two shards give 1.35 times the earlier rate, and six 1.77. With six, the hosts use 15 of the 22 cores, and each request costs half as much again. The shards take 81% of it, the main loop 7% and its commits 7%, so the one log is not the limit. Smaller batches on six times the links are the likely cause, which was not shown. The busiest tenant is bound by one shard.
 
-**The default lost a tenth in this series.** The cause was not found. Its processor time for each request did not rise. On a busy machine, profiles of the two differ in the checks that a task is on its own loop, which take under 2%. Repeat the series before trusting either figure.
+**The default lost a tenth in this series.** The cause was not found. Its processor time for each request did not rise. On a busy machine, profiles of the two differ in the checks that a task is on its own loop, which take under 2%. [A later series](tracing-the-tail.md#the-optimized-build-and-earlier-versions) of five pairs showed no clear loss: 44,400 a second against 44,800.
 
 ## What is left
 | | |
 | --- | --- |
-| The default's speed | Find or rule out its lost tenth |
+| The default's speed | One series lost a tenth and one nothing. Find out why they differ |
 | Two failing tests | Explain the two above, or fix what they show |
 | Checks | The fault run and the audit with shards, ThreadSanitizer, 10,000 seeds, and someone else's attempt to break them. Until then `shards` is 1, and only `--shards` gives a seed several |
 | Figures | One host alone with 250 databases on 14 shards; `SET`s, cold collections, twelve hosts, a flood, an idle host, and failover |
