@@ -95,5 +95,6 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | The simulation's operator gives copies and partitions the usual number of replicas before a lasting fault (seed 53) | The seed's failure was the test's: the clone rightly had its source's two, and `copies_replicas_test.cc` checks that rule. **Less in one way:** it also mends a copy or a partition that has too few though nobody asked for two. The check of copies itself is unchanged |
 | `Rdb.ARealServerLoadsWhatIsWritten` writes Valkey's form if the server is Valkey (27.81) | As strict. The assertions are the same, and so is the file that Redis gets. A new test of `Transfer` checks the bytes of both forms |
 | The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass |
-| Two tests of `admin` look for a partition on its own shard (af5abc41) | As strict: only the lookup changed. **That commit also dropped the planted bug `ask-no-primary-on-another-shard`, and gave no reason.** So nothing shows that `Shards.AConnectionOnAnotherShardHearsOfANewPassword...` can fail |
+| Two tests of `admin` look for a partition on its own shard (af5abc41) | As strict: only the lookup changed. **That commit also dropped the planted bug `ask-no-primary-on-another-shard`, which its test did not catch.** So nothing shows that `Shards.AConnectionOnAnotherShardHearsOfANewPassword...` can fail |
 | `PartitionReportTest.OnlyTheWholeSaysThatItIsPurged` (27.82) | It is new, and that fix changed no other test |
+| `Shards.ALoneBusyShardGetsMostOfTheCache` takes the most of eight passes, since a rewrite can empty the cache (74352706) | Stricter on the limit, which each pass must keep. **Less on the share:** it need pass a half only once in eight passes, and not just after the third |
