@@ -92,9 +92,9 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | Tests that reach a host's replicas or its log now go through its shards | Only their calls changed. No test's name was lost |
 | The expected failure of 23.131 became an ordinary test | Stricter: the same load and bound, and no host may step aside. The cases at 200 ms and 500 ms are new, and watch for 1.5 intervals, not 2. The second is the expected failure of 27.70 |
 | `SlowClone`'s source has two replicas, since a clone now has as many as its source | As strict. It now asserts that the clone is on the two slow hosts. The source's purge is checked on two disks, not three |
-| The simulation's operator gives copies and partitions the usual number of replicas before a lasting fault (seed 53) | The seed's failure was the test's: the clone rightly had its source's two, and `copies_replicas_test.cc` checks that rule. **Less in one way:** it also mends a copy or a partition that has too few though nobody asked for two. The check of copies itself is unchanged |
+| The simulation's operator gives copies and partitions the usual number of replicas before a lasting fault (seed 53) | The seed's failure was the test's: the clone rightly had its source's two, and `copies_replicas_test.cc` checks that rule. At first it also mended one that had too few though nobody had asked for two, and now does not. The check of copies itself is unchanged |
 | `Rdb.ARealServerLoadsWhatIsWritten` writes Valkey's form if the server is Valkey (27.81) | As strict. The assertions are the same, and so is the file that Redis gets. A new test of `Transfer` checks the bytes of both forms |
-| The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass |
+| The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass, so the old case is back too, as an ordinary one |
 | Two tests of `admin` look for a partition on its own shard (af5abc41) | As strict: only the lookup changed. **That commit also dropped the planted bug `ask-no-primary-on-another-shard`, which its test did not catch.** So nothing shows that `Shards.AConnectionOnAnotherShardHearsOfANewPassword...` can fail |
 | `PartitionReportTest.OnlyTheWholeSaysThatItIsPurged` (27.82) | It is new, and that fix changed no other test |
 | `Shards.ALoneBusyShardGetsMostOfTheCache` takes the most of eight passes, since a rewrite can empty the cache (74352706) | Stricter on the limit, which each pass must keep. **Less on the share:** it need pass a half only once in eight passes, and not just after the third |

@@ -104,14 +104,16 @@ TEST_F(Shards, ALoneBusyShardGetsMostOfTheCache) {
   cluster.Fill(0, 1000, "value");
   world.RunFor(Cluster::kInterval);
   // A rewrite may empty it at any moment.
-  std::uint64_t most_bytes = 0;
+  const std::uint64_t limit_bytes = cluster.OptionsOf(0).cache_bytes;
+  int passes_over_half = 0;
   for (int pass = 0; pass < 8; ++pass) {
     cluster.ExpectFilled(0, 1000, "value");
-    most_bytes = std::max(most_bytes, cluster.Report(0).cache_bytes);
+    const std::uint64_t bytes = cluster.Report(0).cache_bytes;
+    EXPECT_LE(bytes, limit_bytes);
+    passes_over_half += bytes > limit_bytes / 2 ? 1 : 0;
     world.RunFor(1s);
   }
-  EXPECT_GT(most_bytes, cluster.OptionsOf(0).cache_bytes / 2);
-  EXPECT_LE(most_bytes, cluster.OptionsOf(0).cache_bytes);
+  EXPECT_GE(passes_over_half, 4);
 }
 
 TEST_F(Shards, AnyStartMayHaveAnotherNumber) {

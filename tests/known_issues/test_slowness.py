@@ -1,5 +1,7 @@
 """What is only slow. Each is judged by the hosts' CPU time, or by a count, where it can be."""
 
+import time
+
 import resp
 from cluster import background, cpu_seconds
 from open_bugs import open_bug
@@ -51,6 +53,19 @@ def test_a_hash_that_has_shrunk_is_as_quick_to_list_as_a_small_one():
             shrunk, small = (cpu_for(c, client, [("HGETALL", key)] * 200)
                              for key in ("shrunk", "small"))
         assert shrunk < 3 * small + 0.05
+
+
+def test_idle_consumers_do_not_make_each_entry_of_a_stream_dearer():
+    with Rig(interval="7d") as c:
+        c.create("acme")
+        c.ask("acme", [("XGROUP", "CREATE", "stream", "group", "$", "MKSTREAM")])
+        consumers = [c.connect("acme") for _ in range(800)]
+        for name, consumer in enumerate(consumers):
+            consumer.send(("XREADGROUP", "GROUP", "group", name, "COUNT", 1, "BLOCK", 0,
+                           "STREAMS", "stream", ">"))
+        time.sleep(2)
+        with c.connect("acme") as client:
+            assert cpu_for(c, client, [("XADD", "stream", "*", "field", "v")] * 50) / 50 < 0.005
 
 
 @open_bug("14.6")

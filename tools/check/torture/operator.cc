@@ -452,7 +452,9 @@ Task<Result<>> Operator::TidyUp() {
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(co_await PutReplicasBack(tenant.id));
   // Partitions and copies have as many as their source had.
   for (const catalog::Database& record : cluster_.Records()) {
-    if (!record.dropped) NEAP_CO_TRY(co_await PutReplicasBack(record.id));
+    const bool explained =
+        asked_for_two_ || record.wanted.size() > cluster_.setup().cluster.replicas;
+    if (!record.dropped && explained) NEAP_CO_TRY(co_await PutReplicasBack(record.id));
   }
   asked_for_two_ = false;
   for (const Node* host : cluster_.hosts()) {
