@@ -97,4 +97,4 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass, so the old case is back too, as an ordinary one |
 | Two tests of `admin` look for a partition on its own shard (af5abc41) | As strict: only the lookup changed. **That commit also dropped the planted bug `ask-no-primary-on-another-shard`, which its test did not catch.** So nothing shows that `Shards.AConnectionOnAnotherShardHearsOfANewPassword...` can fail |
 | `PartitionReportTest.OnlyTheWholeSaysThatItIsPurged` (27.82) | It is new, and that fix changed no other test |
-| `Shards.ALoneBusyShardGetsMostOfTheCache` takes the most of eight passes, since a rewrite can empty the cache (74352706) | Stricter on the limit, which each pass must keep. **Less on the share:** it need pass a half only once in eight passes, and not just after the third |
+| `Shards.ALoneBusyShardGetsMostOfTheCache` takes the most of eight passes, since a rewrite can empty the cache (74352706) | Stricter on the limit, which each pass must keep. It was less so on the share, which had to pass a half only once. Now it must in four passes |
