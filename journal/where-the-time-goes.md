@@ -103,7 +103,7 @@ Asking hosts for their metrics makes each read etcd every 5 s, which is about 0.
 
 **1. A restart under clients never ends (17.61).** Etcd answered after about 20 s. From then on hosts dialled each other 14,000 to 38,000 times a second, and the servers were 82 to 93% busy.
 After a minute 10,000 to 15,000 of the 72,000 replicas still had no primary, and that never fell: each second brought about 300 elections and 500 evictions. The servers sent 70,000 packets again each second.
-The clients were told to stop after 165 s, and then kept trying to read their keys back. Without any, a restart took 74 dials for each host. The metric does not say who dialled. [Three suspects are known](large-fleets.md#what-is-left).
+The clients were told to stop after 165 s, and then kept trying to read their keys back. Without any, a restart took 74 dials for each host. The metric does not say who dialled. [Counting with 480 hosts](large-fleets.md#who-dials-in-the-storm) showed it, and led to a fix.
 
 **2. A login is dear (27.32).** Visiting each tenant once took 230 to 340 dials for each host, or 11 to 17 for each tenant, even with no fault. A visit logs in twice: at any host, and then at the primary. The likely cause [has since been narrowed](large-fleets.md#what-changed), which was shown only in the simulation.
 
