@@ -86,7 +86,6 @@ TEST_F(FirstVisits, PrimariesThatCannotBeReachedBuyFewHandshakes) {
 TEST_F(FirstVisits, AHostThatHasJustReachedTheCatalogWaitsForIt) {
   cluster.machine(kVisited).Kill();
   world.consensus().SetDown(true);
-  cluster.machine(kController).runtime().Pause();
   cluster.Start(kVisited);
   world.RunFor(1s);
   EXPECT_EQ(Visit(0, 1), 0U);
@@ -94,6 +93,7 @@ TEST_F(FirstVisits, AHostThatHasJustReachedTheCatalogWaitsForIt) {
   world.consensus().SetDown(false);
   while (!cluster.replicas(kVisited).context().directory.ready()) world.RunFor(10ms);
 
+  cluster.machine(kController).runtime().Pause();
   SlowCatalogTo(600ms);
   const std::uint64_t before = dials();
   EXPECT_EQ(Visit(1, 1), 1U);
