@@ -11,6 +11,7 @@ CI took 52 minutes, and had refused four of eight submissions: for a full disk, 
 | A test's folders go when it passes, after all of its teardowns | A run of the end-to-end tests leaves 247 MB, from 12 GB. `.ci/run` clears that between stages |
 | Under the sanitizers, only a fault run and a flood use real processes | The rest moved to `make soak` |
 | clang-tidy reads what has changed since the last release, and each changed header through one source | All of it is in `make soak` |
+| clang-tidy remembers each source that has passed, by its command and all that it reads | With the growth work it reads over 600 sources, for about 300 CPU-minutes. A second run reads only what has changed |
 | Style runs beside the build, and clang-tidy and the sanitizers' builds beside each other | |
 
 An earlier try removed `tmp_path` in a fixture, which ran before the teardowns of two others that read it. The report of the teardown comes after all of them.
@@ -41,6 +42,11 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | 56bcfb77 | load of 80 to 100 from other work | Failed after 12 minutes, in two end-to-end tests. The journal's index named two pages that were not yet merged. And a test's set-up removed a host's `files` folder, which purges now rightly name (26.91); it now deletes the note, as the manual says |
 | e26de46f | the same | The stages after `make test`, by hand. The known issues and ThreadSanitizer passed. clang-tidy had one finding. AddressSanitizer's stage met [26.140](bugs/26.140-a-readers-reply-lost-in-a-failover.md), and so did not reach its fault run |
 | e26de46f | the same | Parts of the soak. Seeds 26000001 to 26002000 passed. Under each sanitizer, 492 end-to-end tests passed and two failed: a first mending of that set-up, which kept the folder, broke them. It was undone |
+| 1cbb4481 | quiet, with the sanitizers' caches cold | **Passed,** in 29.5 minutes. It passed again on a new machine, in 21 |
+| 92a4dc99, with the growth work | load of 60 to 80 | Failed in one end-to-end test: a link to a journal page that was not yet written |
+| 0c4174f1 | the same | Failed in 13 simulated tests. Eleven came from [a try at 8.52](bugs/8.52-long-jobs.md), which was taken out. Two set their scene by the cluster's number of replicas, which a clone no longer takes |
+| 22d6468d | the same | Failed in seed 53, whose check expected that number too |
+| 3b6089a5 | the same | Failed in one test of the audit's verdicts, which named a bug that had left the list of promises |
 
 The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
 Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.

@@ -101,8 +101,8 @@ def test_one_history_that_cannot_be_decided_leaves_its_promises_unchecked(monkey
 
 def test_a_promise_is_not_held_beside_an_open_bug_or_a_part_that_is_left_to_tests():
     write = op(1, "cell", ["SET", "k", "v"], "OK")
-    assert verdict("W2", write, open_bugs=["12.61"]) == "open bug"
-    assert verdict("W2", write, op(2, "cell", ["GET", "k"], None), open_bugs=["12.61"]) == "BROKEN"
+    assert verdict("W2", write, open_bugs=["22.1"]) == "open bug"
+    assert verdict("W2", write, op(2, "cell", ["GET", "k"], None), open_bugs=["22.1"]) == "BROKEN"
     assert verdict("S1", failover("S1", 0.4)) == "in part"
     assert verdict("B6") == "unchecked"
 

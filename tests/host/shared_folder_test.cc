@@ -72,6 +72,7 @@ TEST_F(SharedFolder, EveryAcknowledgedWriteSurvivesAPowerLossAmidCheckpoints) {
     for (int i = 0; i < 8; ++i) scope.Spawn(count(i % 2 == 0 ? "acme" : "zeta"));
     world.RunFor(200ms);
     std::vector<Task<Result<>>> mendings;
+    mendings.reserve(3);
     for (std::size_t host = 0; host < 3; ++host)
       mendings.push_back(cluster.host(host).replicas().context().log.whole().Mend());
     ASSERT_TRUE(world.Run(AllSucceed(std::move(mendings))));
