@@ -47,6 +47,7 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | 0c4174f1 | the same | Failed in 13 simulated tests. Eleven came from [a try at 8.52](bugs/8.52-long-jobs.md), which was taken out. Two set their scene by the cluster's number of replicas, which a clone no longer takes |
 | 22d6468d | the same | Failed in seed 53, whose check expected that number too |
 | 3b6089a5 | the same | Failed in one test of the audit's verdicts, which named a bug that had left the list of promises |
+| 15587574 | light load | `make test` and the known issues passed. It was stopped there, since the new memory of clang-tidy had failed beside it on a source that is built only on request |
 
 The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
 Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.

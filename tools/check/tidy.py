@@ -54,17 +54,12 @@ def digest(name: str) -> str:
     return hashlib.sha256((ROOT / name).read_bytes()).hexdigest()
 
 
-def check(source: str, build: Path, inputs: list[str]) -> bool:
-    mark = PASSED / hashlib.sha256(json.dumps(inputs).encode()).hexdigest()
-    if mark.exists():
-        return True
+def check(source: str, build: Path) -> bool:
     done = subprocess.run([TIDY, "-quiet", "-p", build, source], cwd=ROOT, text=True,
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     if done.returncode != 0:
         print(f"{source}:\n{done.stdout}", flush=True)
-        return False
-    mark.touch()
-    return True
+    return done.returncode == 0
 
 
 def main() -> int:
@@ -77,14 +72,21 @@ def main() -> int:
     read = files_of_sources(build)
     commands = {os.path.relpath(entry["file"], ROOT): entry["command"].replace(str(ROOT), "")
                 for entry in json.loads((build / "compile_commands.json").read_text())}
-    sources = choose(changed_since(options.since), read) if options.since else set(read)
-    sources &= commands.keys()
+    sources = {source for source in commands if source.startswith(FOLDERS)}
+    if options.since:
+        sources &= choose(changed_since(options.since), read)
     rules = [output(TIDY, "--version"),
              *map(digest, output("git", "ls-files", "*.clang-tidy").split())]
     PASSED.mkdir(parents=True, exist_ok=True)
 
     def passes(source: str) -> bool:
-        return check(source, build, [*rules, commands[source], *sorted(map(digest, read[source]))])
+        if source not in read:  # It is built only on request, so what it reads is unknown.
+            return check(source, build)
+        inputs = [*rules, commands[source], *sorted(map(digest, read[source]))]
+        mark = PASSED / hashlib.sha256(json.dumps(inputs).encode()).hexdigest()
+        if not mark.exists() and check(source, build):
+            mark.touch()
+        return mark.exists()
 
     with ThreadPoolExecutor(options.jobs) as pool:
         failed = list(pool.map(passes, sorted(sources))).count(False)
