@@ -94,7 +94,7 @@ Each was read against its earlier form. Those of the merge itself are on [its pa
 | `SlowClone`'s source has two replicas, since a clone now has as many as its source | As strict. It now asserts that the clone is on the two slow hosts. The source's purge is checked on two disks, not three |
 | The simulation's operator gives copies and partitions the usual number of replicas before a lasting fault (seed 53) | The seed's failure was the test's: the clone rightly had its source's two, and `copies_replicas_test.cc` checks that rule. At first it also mended one that had too few though nobody had asked for two, and now does not. The check of copies itself is unchanged |
 | `Rdb.ARealServerLoadsWhatIsWritten` writes Valkey's form if the server is Valkey (27.81) | As strict. The assertions are the same, and so is the file that Redis gets. A new test of `Transfer` checks the bytes of both forms |
-| The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass, so the old case is back too, as an ordinary one |
+| The case of 14.5 on real processes became two simulated tests of `Consumers` | Stricter as a guard, since the old case was allowed to fail. **Narrower:** they count one link's bytes beside 400 consumers, not processor time beside 800. Work for each idle consumer that sends nothing would pass, so the old case came back too. It then failed, and 14.5 is open again |
 | Two tests of `admin` look for a partition on its own shard (af5abc41) | As strict: only the lookup changed. **That commit also dropped the planted bug `ask-no-primary-on-another-shard`, which its test did not catch.** So nothing shows that `Shards.AConnectionOnAnotherShardHearsOfANewPassword...` can fail |
 | `PartitionReportTest.OnlyTheWholeSaysThatItIsPurged` (27.82) | It is new, and that fix changed no other test |
 | `Shards.ALoneBusyShardGetsMostOfTheCache` takes the most of eight passes, since a rewrite can empty the cache (74352706) | Stricter on the limit, which each pass must keep. It was less so on the share, which had to pass a half only once. Now it must in four passes |

@@ -48,6 +48,7 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | 22d6468d | the same | Failed in seed 53, whose check expected that number too |
 | 3b6089a5 | the same | Failed in one test of the audit's verdicts, which named a bug that had left the list of promises |
 | 15587574 | light load | `make test` and the known issues passed. It was stopped there, since the new memory of clang-tidy had failed beside it on a source that is built only on request |
+| the next commit | light load | Failed among the known issues: [the first fix of 14.5](bugs/14.1-queues-groups-and-dead-members.md) did not always meet its bound, so that bug is open again |
 
 The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
 Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.

@@ -22,5 +22,9 @@ To let all small growth draw on the allowance would have let producers use it up
 
 The merge with 0.5 dropped that cure, and its simulated test went on passing by another route. On real processes an entry still took 49 ms beside 800 idle consumers.
 
-An entry now wakes the first 16 consumers of each group. One that finds nothing excuses the rest of its group. Any that still have to look after 10 ms are all woken, in case the first are at a host that has gone.
-The case on real processes then passed its bound of 5 ms. It judged by processor time, so `Consumers.AnEntryCostsNoMoreIfManyAreIdle`, which counts bytes, has taken its place. That and `OneIsServedSoonBehindManyAtAFrozenHost` each fail without their half of the rule.
+An entry now wakes the first 16 consumers of each group. One that finds nothing excuses the rest of its group. In case the first are at a host that has gone, eight from along the line are woken too, and after 200 ms all that still have to look.
+The simulated tests of `Consumers` show that.
+
+**The first try woke all after 10 ms,** and that case failed in CI, at 27 ms an entry. Waking 800 takes longer than 10 ms, so one slow moment can make the next entry slow too. `Consumers.NorIfTheirHostIsSlowForAMoment` shows the needless waking.
+
+**14.5 stays open, since that was not the whole cause.** With the present rule, twelve runs at once cost 4 to 42 ms an entry, and only three were within the bound of 5 ms. The rest was not traced. So the case on real processes, which had been made an ordinary test after one pass, is an expected failure again, with the same load and bound.

@@ -17,6 +17,11 @@ constexpr Duration kStandby = 10ms;
 // What was of no use to one taker is seldom of use to the next, so this many then look at once.
 constexpr std::size_t kTakersAtOnce = 16;
 
+constexpr std::size_t kSpreadConsumers = 8;
+// After this long all consumers are woken. That is far more than their tries take, or one slow
+// entry would make the next slow.
+constexpr Duration kConsumersStandby = 200ms;
+
 // Clients that a handover has turned away are asking for the next primary before it serves.
 constexpr Duration kReturnAfterHandover = 150ms;
 
@@ -271,19 +276,26 @@ void Sleepers::WakeConsumers(KeyHash key) {
   for (const Instant since : lines_.FirstOfEachGroup(key, kTakersAtOnce)) {
     Wake(vigils_, AnyPlaceOf(since));
   }
+  // The first may all be at a host that has gone, so a few from the rest of the line go too.
+  const std::vector<Instant> all = lines_.YetToLook(key, Role::kConsumer, SIZE_MAX);
+  const std::size_t step = 1 + (all.size() / kSpreadConsumers);
+  for (std::size_t from_end = 1; from_end <= all.size(); from_end += step) {
+    Wake(vigils_, AnyPlaceOf(all[all.size() - from_end]));
+  }
   consumers_left_.insert(key);
-  if (!standby_.pending()) standby_.Set(kStandby, [this] { WakeOtherConsumers(); });
+  if (!standby_.pending()) standby_.Set(kConsumersStandby, [this] { WakeOtherConsumers(); });
 }
 
 void Sleepers::WakeOtherConsumers() {
   std::erase_if(consumers_left_, [this](KeyHash key) {
-    if (lines_.ReadySince(key) + kStandby > runtime_.Now()) return false;
+    if (lines_.ReadySince(key) + kConsumersStandby > runtime_.Now()) return false;
     for (const Instant since : lines_.YetToLook(key, Role::kConsumer, SIZE_MAX)) {
       Wake(vigils_, AnyPlaceOf(since));
     }
     return true;
   });
-  if (!consumers_left_.empty()) standby_.Set(kStandby, [this] { WakeOtherConsumers(); });
+  if (!consumers_left_.empty())
+    standby_.Set(kConsumersStandby / 2, [this] { WakeOtherConsumers(); });
 }
 
 void Sleepers::ForgetUnseen(const Write& write, KeyHash key) {

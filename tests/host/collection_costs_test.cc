@@ -193,6 +193,34 @@ TEST_F(Consumers, AnEntryCostsNoMoreIfManyAreIdle) {
   EXPECT_LT(bytes_for_an_entry(), 2 * few);
 }
 
+TEST_F(Consumers, NorIfTheirHostIsSlowForAMoment) {
+  const auto link = cluster_.replicas(3).context().links.To(cluster_.Record().config.primary);
+  Block("a", 400);
+  const auto bytes_for_an_entry = [&](Duration pause) {
+    world_.RunFor(500ms);
+    const std::uint64_t before = link->carried_bytes();
+    cluster_.machine(3).runtime().Pause();
+    client_.Send({"XADD", "s", "*", "f", "v"});
+    world_.RunFor(pause);
+    cluster_.machine(3).runtime().Resume();
+    client_.Receive();
+    world_.RunFor(100ms);
+    return link->carried_bytes() - before;
+  };
+  const std::uint64_t usual = bytes_for_an_entry(0ms);
+  EXPECT_LT(bytes_for_an_entry(60ms), 2 * usual);
+}
+
+TEST_F(Consumers, ALoneOneAmongManyAtAFrozenHostIsServedToo) {
+  Block("a", 100);
+  Block("a", 1, 2);
+  Tenant& alive = consumers_.back();
+  Block("a", 1);
+  cluster_.machine(3).runtime().Pause();
+  const std::string id = client_.Do({"XADD", "s", "*", "f", "v"});
+  EXPECT_THAT(alive.Receive(400ms), HasSubstr(id));
+}
+
 TEST_F(Consumers, OneIsServedSoonBehindManyAtAFrozenHost) {
   Block("a", 100);
   Block("a", 1, 2);

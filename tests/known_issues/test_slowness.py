@@ -55,6 +55,7 @@ def test_a_hash_that_has_shrunk_is_as_quick_to_list_as_a_small_one():
         assert shrunk < 3 * small + 0.05
 
 
+@open_bug("14.5", every_time=False)
 def test_idle_consumers_do_not_make_each_entry_of_a_stream_dearer():
     with Rig(interval="7d") as c:
         c.create("acme")
