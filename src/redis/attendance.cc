@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "redis/limits.h"
 
 namespace neap::redis {
 namespace {
 
-constexpr Duration kPulse = kHeldUp / 4;
-// What is read this soon after a stall may have lain in the kernel all through it.
-constexpr Duration kBacklog = 1s;
+constexpr Duration kPulse = kLeastStall * 2 / 3;
 // It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
 constexpr Duration kEchoPause = 20ms;
 constexpr Duration kEchoLimit = 1s;
@@ -21,14 +18,30 @@ Uptime Stalls::Ended() {
   const Uptime now = runtime_.Now();
   const Instant wall = runtime_.WallTime();
   // A paused machine's time since boot may stand still.
-  const Duration gap =
-      std::max(now - std::exchange(awake_, now), wall - std::exchange(awake_by_wall_, wall));
-  if (gap >= kHeldUp) ended_ = now;
+  const Uptime began = std::exchange(awake_, now);
+  const Duration gap = std::max(now - began, wall - std::exchange(awake_by_wall_, wall));
+  if (gap >= kHeldUp) {
+    ended_ = now;
+  } else if (gap >= kLeastStall) {
+    short_.push_back({began, now, gap});
+  }
   return ended_;
+}
+
+// A stall leaves work in proportion to its length, behind which input stays unread.
+Duration Stalls::Uncounted(Uptime read_at) const {
+  Duration sum{};
+  for (const auto& [began, ended, length] : short_) {
+    if (read_at >= ended + length * (kBacklog / kHeldUp)) continue;
+    sum += read_at > began ? length : length - (ended - began);
+  }
+  return sum;
 }
 
 void Stalls::Pulse() {
   std::ignore = Ended();
+  std::erase_if(short_,
+                [this](const Stall& stall) { return awake_ - stall.ended > kBacklog + kHeldUp; });
   pulse_.Set(kPulse, [this] { Pulse(); });
 }
 
@@ -37,7 +50,6 @@ void Attendance::OnIdle() {
 }
 
 void Attendance::OnInput(Uptime read_at, bool first) {
-  last_input_ = read_at;
   const Duration idle =
       read_at - std::min(std::exchange(idle_since_, {}).value_or(read_at), read_at);
   since_ += idle;
@@ -50,27 +62,41 @@ void Attendance::OnPause(bool paused) {
   was_paused_ = was_paused_ || paused;
 }
 
-// One that only stops sending does so with its last request. Of a later end, earlier replies say
-// nothing.
+// A reply says nothing of a later end. But the end of a bulk load comes behind unread input, long
+// after it was sent.
+void Attendance::OnReply() {
+  if (ended_ || was_paused_) replied_ = runtime_.Now();
+}
+
+bool Attendance::ended() const {
+  ended_ = ended_ || stream_.hung_up();
+  return ended_;
+}
+
+void Attendance::WatchEnd(EndWatcher& watcher) {
+  watchers_.push_back(watcher);
+  if (ended_) watcher.OnClientsEnd();
+}
+
 void Attendance::OnEnd() {
   ended_ = true;
-  if (runtime_.Now() - last_input_ >= kHeldUp) replied_ = Uptime::min();
   for (auto next = watchers_.begin(); next != watchers_.end();) (next++)->OnClientsEnd();
 }
 
 Uptime Attendance::waiting_since() {
   lost_time_ = std::max(lost_time_, stalls_.Ended());
-  return since_ < lost_time_ + kBacklog ? std::min(since_, lost_time_ - kHeldUp) : since_;
+  if (since_ < lost_time_ + kBacklog) return std::min(since_, lost_time_ - kHeldUp);
+  return since_ - stalls_.Uncounted(since_);
 }
 
 bool Attendance::late() {
   const Uptime since = waiting_since();
-  return runtime_.Now() - since >= kHeldUp;
+  return runtime_.Now() - since >= kEndCountsAfter;
 }
 
 bool Attendance::MayHaveGone() {
   if (gone_) return true;
-  if (!late() || !stream_.hung_up()) return false;
+  if (!late() || !ended()) return false;
   return stream_.broken() || replied_ < std::max(lost_time_, runtime_.Now() - kHeldUp);
 }
 
@@ -79,7 +105,7 @@ Result<> Attendance::CheckPresent() {
   return Presence();
 }
 
-bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && stream_.hung_up(); }
+bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && ended(); }
 
 Task<> Attendance::AwaitEcho() {
   if (MayHaveGone()) co_return;  // There was no reply to send.
@@ -92,7 +118,7 @@ Task<> Attendance::AwaitEcho() {
 }
 
 Result<> Attendance::Verify() {
-  gone_ = gone_ || stream_.hung_up();
+  gone_ = gone_ || ended();
   return Presence();
 }
 

@@ -8,21 +8,38 @@
 // apart, since a closed connection answers it with a reset. See host/write_order.h.
 #pragma once
 
+#include <vector>
+
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
+#include "redis/limits.h"
 
 namespace neap::redis {
+
+// A shorter stall goes unnoticed. So an end counts this much before its request is late.
+inline constexpr Duration kLeastStall = 100ms;
+inline constexpr Duration kEndCountsAfter = kHeldUp - kLeastStall;
+// What is read this soon after a long stall may have lain in the kernel all through it.
+inline constexpr Duration kBacklog = 2 * kHeldUp;
 
 // Notices that the host's loop has stood still.
 class Stalls {
  public:
   explicit Stalls(io::Runtime& runtime) : runtime_(runtime), pulse_(runtime) { Pulse(); }
 
-  // When the last one ended. That may be now: input is read before timers fire.
+  // When the last one of kHeldUp or more ended. That may be now: input is read before timers fire.
   [[nodiscard]] Uptime Ended();
+  // After that call: how much the shorter ones may add to the age of what was read at that time.
+  [[nodiscard]] Duration Uncounted(Uptime read_at) const;
 
  private:
+  struct Stall {
+    Uptime began;
+    Uptime ended;
+    Duration length;  // More than lies between those, if the time since boot stood still.
+  };
+
   void Pulse();
 
   io::Runtime& runtime_;
@@ -30,6 +47,7 @@ class Stalls {
   Uptime awake_ = runtime_.Now();
   Instant awake_by_wall_ = runtime_.WallTime();
   Uptime ended_ = Uptime::min();
+  std::vector<Stall> short_;  // Of the last moments.
 };
 
 // Of one connection.
@@ -47,7 +65,7 @@ class Attendance final : public Caller {
   void OnPause(bool paused);
   void OnEnd();
   // A reply has been sent, or the client has taken some of one.
-  void OnReply() { replied_ = runtime_.Now(); }
+  void OnReply();
   void OnWaitForJob() { worker_ = true; }
   void set_blocking(bool blocking) { blocking_ = blocking; }
 
@@ -56,8 +74,8 @@ class Attendance final : public Caller {
   [[nodiscard]] bool MayHaveGone() override;
   [[nodiscard]] Result<> CheckPresent() override;
   [[nodiscard]] bool blocking() const override { return blocking_; }
-  [[nodiscard]] bool ended() const override { return ended_ || (paused_ && stream_.hung_up()); }
-  void WatchEnd(EndWatcher& watcher) override { watchers_.push_back(watcher); }
+  [[nodiscard]] bool ended() const override;
+  void WatchEnd(EndWatcher& watcher) override;
   [[nodiscard]] bool backlogged() const override { return paused_; }
   [[nodiscard]] bool is_worker() const override { return worker_; }
 
@@ -76,14 +94,13 @@ class Attendance final : public Caller {
   const io::Stream& stream_;
   Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
   Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
-  Uptime last_input_ = since_;
   std::optional<Uptime> idle_since_;
   Uptime lost_time_ = Uptime::min();
-  Uptime replied_ = Uptime::min();
+  Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.
   internal::LinkedList<EndWatcher> watchers_;
   bool paused_ = false;
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.
-  bool ended_ = false;
+  mutable bool ended_ = false;
   bool echoed_ = false;
   bool gone_ = false;
   bool blocking_ = false;

@@ -91,8 +91,9 @@ std::size_t Lendable::unsent_bytes() const {
   return stream_ ? stream_->unsent_bytes() : held_bytes_;
 }
 
+// While it is away, nobody here knows that all has been taken.
 std::size_t Lendable::untaken_bytes() const {
-  return stream_ ? stream_->untaken_bytes() : held_bytes_;
+  return stream_ ? stream_->untaken_bytes() : held_bytes_ + 1;
 }
 
 // If it is away, what is held goes when this is destroyed, and a desk keeps nothing large.

@@ -15,10 +15,21 @@ constexpr Duration kIdleTick = 5 * kTick;
 static_assert(AtMost(kIdleTick) - kIdleTick < clock::kTolerance);
 // Two may be replicas', and one of the others down.
 constexpr std::size_t kMachinesAsked = 4;
+constexpr Duration kLeastLeap = 100ms;
 
 Instant LatestBy(const clock::Sample& sample, Uptime now) {
   const Duration passed = now - sample.asked;
   return sample.clock.latest + std::max(AtMost(passed), passed + kJitter);
+}
+
+// Whether the peer has got further since its last answer than this host's count allows. Its own
+// count may have stood still too, and its wall clock may be wrong.
+bool Leaps(const Link& link, const Pong& pong, Uptime now) {
+  if (link.answered_beat() == 0) return false;
+  const Duration most = AtMost(now - link.sample().asked) + kLeastLeap;
+  return pong.clock.latest >= link.sample().clock.latest + most ||
+         (pong.answered && link.sampled() != Uptime::min() &&
+          *pong.answered >= link.sampled() + most);
 }
 
 }  // namespace
@@ -58,7 +69,6 @@ clock::Reading Link::Clock(Uptime now) const {
 void Link::OnSample(Beat beat, const clock::Sample& sample) {
   sample_ = sample;
   const Instant expected = LatestBy(sharpest_, sample.answered);
-  if (answered_beat() > 0 && sample.clock.earliest >= expected + kSilence) leapt_ = sample.answered;
   if (up_ && sample.clock.latest <= expected && expected < LatestBy(sample, sample.answered)) {
     sharpest_until_ = sharpest_until_.value_or(next_beat());
     if (beat < *sharpest_until_) return;
@@ -123,8 +133,12 @@ Links::Links(NodeName self, io::Runtime& runtime, io::Network& network,
 
 std::shared_ptr<Link> Links::To(const NodeName& peer) {
   if (links_.empty()) timer_.Set(kTick, [this] { Tick(); });
+  const Uptime leapt = links_.empty() ? Uptime::min() : links_.begin()->second->leapt_;
   std::shared_ptr<Link>& link = links_[peer];
-  if (!link) link = Open(peer, stretch_.empty() ? std::nullopt : std::optional(stretch_.first()));
+  if (!link) {
+    link = Open(peer, stretch_.empty() ? std::nullopt : std::optional(stretch_.first()));
+    link->leapt_ = leapt;
+  }
   link->unused_ticks_ = 0;
   return link;
 }
@@ -156,7 +170,12 @@ void Links::OnPong(Link& link, const Pong& pong) {
   Link& first = link.first();
   const std::uint32_t shards = std::min(pong.more_shards, kMostShards - 1) + 1;
   const bool changed = std::exchange(first.shards_, shards) != shards;
-  link.OnPong(pong, runtime_.Now());
+  const Uptime now = runtime_.Now();
+  // It is this host that may have stood still, so every link tells of it.
+  if (Leaps(link, pong, now)) {
+    for (const auto& [peer, each] : links_) each->leapt_ = now;
+  }
+  link.OnPong(pong, now);
   if (!changed) return;
   first.Announce();
   for (const auto& [key, further] : further_) {

@@ -16,10 +16,17 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
-  if (!unlogged_ || unlogged_->refused() || (unlogged_->deserted() && MustHaveClient())) {
+  const bool passed = !stayed() && own_place_.passed();
+  if (!unlogged_ || unlogged_->refused() ||
+      (unlogged_->deserted() && (passed || MustHaveClient()))) {
     lapsed_ = true;
   }
   unlogged_.reset();
+  if (passed && arrival_.StoodStillSince()) {
+    Rare<"host: a forwarded write that was passed starts again">();
+    lapsed_ = true;
+    return Fail(ErrorKind::kUnavailable, "{}", kPassedUnseen);
+  }
   if (!lapsed_) return {};
   Rare<"host: a forwarded write came too late">();
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");

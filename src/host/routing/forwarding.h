@@ -10,6 +10,7 @@
 #pragma once
 
 #include "host/routing/call_backs.h"
+#include "host/routing/looks.h"
 #include "host/routing/outcomes.h"
 #include "replication/replicas.h"
 
@@ -24,6 +25,8 @@ class ForwardFence final : public KeepingFence {
       : KeepingFence(replicas, place, result, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
+        own_place_(place),
+        arrival_(replicas.context()),
         channel_(channel),
         heard_(heard),
         window_(window),
@@ -43,6 +46,8 @@ class ForwardFence final : public KeepingFence {
 
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
+  const WriteOrder::Place& own_place_;
+  Arrival arrival_;
   rpc::Channel& channel_;
   Uptime heard_;
   Duration window_;

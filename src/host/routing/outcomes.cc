@@ -1,5 +1,6 @@
 #include "host/routing/outcomes.h"
 
+#include "host/routing/looks.h"
 #include "io/patience.h"
 #include "replication/timing.h"
 
@@ -46,6 +47,7 @@ OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::C
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
   finder.sent_.emplace(tag_.request, this);
+  if (caller != nullptr) caller->WatchEnd(*this);
 }
 
 OutcomeFinder::Sent::~Sent() { finder_.sent_.erase(tag_.request); }
@@ -56,8 +58,8 @@ bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
   const bool again =
       std::exchange(stand_by_until_, now + replication::AtMost(kStandBy)) != Uptime{};
   if (caller_ == nullptr) return false;
+  NoteStandstill(finder_.replicas_.context(), *caller_);
   if (again) return caller_->MayHaveGone();
-  caller_->WatchEnd(*this);
   if (caller_->blocking() && caller_->ended()) OnClientsEnd();
   // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
   const bool gone =
@@ -68,7 +70,14 @@ bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
 
 // A blocked client's try may stay at its primary, so there any end counts.
 void OutcomeFinder::Sent::OnClientsEnd() {
-  if (finder_.replicas_.context().runtime.format() < Format::kV6) return;
+  replication::Context& context = finder_.replicas_.context();
+  // So that the first call back has no answer to wait for.
+  if (stand_by_until_ == Uptime{}) {
+    if (context.runtime.Now() < YoungUntil(*caller_)) AskClocks(context.commons);
+    return;
+  }
+  if (context.runtime.format() < Format::kV6) return;
+  NoteStandstill(context, *caller_);
   withdrawn_ = withdrawn_ || caller_->blocking();
   if (caller_->blocking() || caller_->MayHaveGone()) channel_.Send(Deserted{tag_.request});
 }
@@ -76,6 +85,21 @@ void OutcomeFinder::Sent::OnClientsEnd() {
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
       [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<StillWaiting::Reply>> {
+        replication::Context& context = replicas_.context();
+        Uptime left = Uptime::min();
+        Uptime young_until = Uptime::min();
+        for (const WriteTag& tag : call.arrived) {
+          const auto found = sent_.find(tag.request);
+          if (found == sent_.end()) continue;
+          const Sent& sent = *found->second;
+          if (sent.stand_by_until_ != Uptime{} || sent.caller_ == nullptr) continue;
+          if (!sent.caller_->ended()) continue;
+          left = std::max(left, sent.left_);
+          young_until = std::max(young_until, YoungUntil(*sent.caller_));
+        }
+        if (young_until > context.runtime.Now()) {
+          co_await AwaitClocks(context.commons, left, young_until);
+        }
         StillWaiting::Reply reply;
         for (const WriteTag& tag : call.arrived) {
           const auto sent = sent_.find(tag.request);

@@ -8,6 +8,7 @@
 #include "host/api.h"
 #include "host/finding/hedges.h"
 #include "host/routing/forwarding.h"
+#include "host/routing/looks.h"
 #include "host/routing/stored_bytes.h"
 #include "redis/batch_format.h"
 #include "redis/limits.h"
@@ -414,15 +415,10 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr) route->Learn(replica->record());
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
-    if (caller != nullptr) {
-      // It may have waited unread, while this machine was paused with its clocks.
-      const auto leapt = [&](const auto& link) {
-        return link.second->leapt() >= started - redis::kHeldUp;
-      };
-      if (redirected && std::ranges::any_of(context_.links.all(), leapt)) caller->OnLostTime();
-      if (batch.writes || (redirected && context_.runtime.Now() - started >= kRequestLimit)) {
-        NEAP_CO_TRY(caller->CheckPresent());
-      }
+    if (caller != nullptr &&
+        (batch.writes || (redirected && context_.runtime.Now() - started >= kRequestLimit))) {
+      NoteStandstill(context_, *caller);
+      NEAP_CO_TRY(caller->CheckPresent());
     }
 
     const std::uint64_t epoch = route->record.config.epoch;
@@ -498,19 +494,29 @@ bool Router::JustDialled(const NodeName& host) const {
 
 Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch, std::string& out,
                                       Uptime started, redis::Caller* caller) {
-  tenancy::Tab tab(way.share);
-  WriteOrder::Place place(write_order_, way.route->record.id, batch,
-                          WaitingSince(batch, caller, started));
-  LocalFence fence(replicas_, place, out, caller);
-  const std::uint64_t epoch = way.route->record.config.epoch;
-  Attempt attempt =
-      co_await RunHere(way.route->record.id, batch, out, tab, &fence, nullptr, /*forwarded=*/false);
-  place.Leave();
-  if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
-    co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started), attempt,
-                     out);
+  const DbId id = way.route->record.id;
+  for (;;) {
+    tenancy::Tab tab(way.share);
+    // One whose client has ended holds its keys as a late one does, since it may turn out to be.
+    const bool ended = batch.writes && caller != nullptr && caller->ended();
+    WriteOrder::Place place(write_order_, id, batch,
+                            WaitingSince(batch, caller, started) - (ended ? redis::kHeldUp : 0us));
+    OwnClientFence fence(replicas_, place, out, caller);
+    if (ended) {
+      co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
+      NoteStandstill(context_, *caller);
+      NEAP_CO_TRY(caller->CheckPresent());
+    }
+    const std::uint64_t epoch = way.route->record.config.epoch;
+    Attempt attempt = co_await RunHere(id, batch, out, tab, &fence, nullptr, /*forwarded=*/false);
+    place.Leave();
+    if (!attempt && fence.lapsed()) continue;
+    if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
+      co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started), attempt,
+                       out);
+    }
+    co_return attempt;
   }
-  co_return attempt;
 }
 
 // For a write that this host logged as the primary of that epoch.
@@ -714,6 +720,10 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   }
   if (!reply) co_return Failure(std::move(reply.error()));
   if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
+  if (reply->redirect && reply->redirect->obstacle == kPassedUnseen && caller != nullptr &&
+      caller->backlogged()) {
+    co_return Stalled(host);
+  }
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};

@@ -1,0 +1,95 @@
+#include "host/routing/looks.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/rare.h"
+#include "redis/attendance.h"
+
+namespace neap::host {
+namespace {
+
+using replication::Link;
+using Clocks = std::vector<std::shared_ptr<Link>>;
+
+// Every link is told.
+Uptime LastLeap(const replication::Links& links) {
+  return links.all().empty() ? Uptime::min() : links.all().begin()->second->leapt();
+}
+
+// A link shows only the standstills since it was first answered. The neighbours' are always kept,
+// and the nearest of the others serves unless it is new.
+Clocks ClocksToAsk(const replication::Commons& commons) {
+  const Uptime old = commons.services.runtime.Now() - redis::kBacklog - redis::kHeldUp;
+  std::shared_ptr<Link> nearest;
+  for (const auto& [peer, link] : commons.links.all()) {
+    if (link->channel() == nullptr || link->down_since() > old) continue;
+    if (nearest && nearest->least_trip() <= link->least_trip()) continue;
+    if (!commons.links.SharesOurClock(*link)) nearest = link;
+  }
+  Clocks clocks;
+  std::ranges::copy_if(commons.neighbours.links(), std::back_inserter(clocks),
+                       [](const auto& link) { return link->answered_beat() > 0; });
+  if (nearest) clocks.push_back(std::move(nearest));
+  return clocks;
+}
+
+Task<> Relay(Signal& from, Signal& to) {
+  for (;; to.NotifyAll()) co_await from.Wait();
+}
+
+}  // namespace
+
+// Not one that is late already: to be told again would void the replies that have shown it to be
+// there.
+void NoteStandstill(const replication::Context& context, redis::Caller& caller) {
+  const Uptime leapt = LastLeap(context.links);
+  if (leapt == Uptime::min()) return;
+  const Uptime since = caller.waiting_since();
+  const bool late = context.runtime.Now() - since >= redis::kHeldUp;
+  if (!late && since < leapt + redis::kBacklog) caller.OnLostTime();
+}
+
+Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kEndCountsAfter; }
+
+void AskClocks(replication::Commons& commons) {
+  for (const auto& link : ClocksToAsk(commons)) link->Want(commons.last_beat + 1);
+}
+
+Task<> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime limit) {
+  io::Runtime& runtime = commons.services.runtime;
+  const Clocks clocks = ClocksToAsk(commons);
+  const auto fresh = [&](const auto& link) { return link->sample().asked > asked_after; };
+  Signal answered;
+  Scope relays;
+  for (const auto& link : clocks) relays.Spawn(Relay(link->renewed(), answered));
+  while (!clocks.empty() && std::ranges::none_of(clocks, fresh) && runtime.Now() < limit &&
+         commons.links.ExpectsAnotherClock()) {
+    Rare<"host: the write of a client that has ended waits for another clock">();
+    for (const auto& link : clocks) link->Want(commons.last_beat + 1);
+    co_await io::WaitAtMost(runtime, limit - runtime.Now(), answered);
+  }
+}
+
+bool Arrival::StoodStillSince() const {
+  const Duration counted = context_.runtime.Now() - at_;
+  return context_.runtime.WallTime() - by_wall_ >= counted + redis::kLeastStall ||
+         LastLeap(context_.links) > at_;
+}
+
+Result<> OwnClientFence::Pass() {
+  if (caller_ == nullptr) return {};
+  if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
+  if (!stayed() && own_place_.passed()) {
+    const bool stood_still = arrival_.StoodStillSince();
+    if (stood_still || (!own_place_.late() && caller_->ended())) {
+      Rare<"host: a write that was passed starts again">();
+      // An end that is behind unread input would not show.
+      lapsed_ = !stood_still || !caller_->backlogged();
+      return Fail(ErrorKind::kUnavailable, "{}", kPassedUnseen);
+    }
+  }
+  return MustHaveClient() ? caller_->CheckPresent() : Result<>();
+}
+
+}  // namespace neap::host

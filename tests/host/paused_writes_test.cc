@@ -1,0 +1,201 @@
+// A client gives its write up while a host is paused, closes, and writes again.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <memory>
+
+#include "tests/host/tenant.h"
+
+namespace neap::host {
+namespace {
+
+// Host 0 leads, and host 3 has no replica. Of five, its neighbours are hosts 4 and 0, and of six, 4
+// and 5.
+constexpr std::size_t kPrimary = 0;
+constexpr std::size_t kOutsider = 3;
+
+enum class Kind : std::uint8_t {
+  kClocksRun,       // As under SIGSTOP.
+  kWallIsPutRight,  // As a virtual machine may be paused.
+  kClocksStand,
+  kLoopsStick,  // Other threads run on.
+};
+
+struct Pause {
+  std::size_t host = 0;
+  Kind kind = Kind::kClocksRun;
+  Duration at{};  // From when the write is sent.
+  Duration length{};
+};
+
+struct Story {
+  std::size_t entry = kPrimary;  // The host that the write is sent to.
+  std::vector<Pause> pauses;
+  Duration patience = 520ms;  // Until the client closes.
+  std::size_t newer_entry = kPrimary;
+  bool logged_in = true;  // Or else it connects, and logs in, along with the write.
+  bool linked = true;     // The host has just forwarded something.
+  bool expires = false;   // So the write waits for the followers' clocks.
+  Duration latency{};     // Of what the entry sends.
+  Duration followers_latency{};
+  Duration clock_error{};  // The entry's.
+  bool reads_by_lease = false;
+  int commands_behind = 0;
+  std::size_t hosts = 6;
+  std::uint32_t shards = Cluster::DefaultShards();
+  std::uint64_t seed = 1;
+};
+
+std::string Describe(const Story& story) {
+  std::string text = fmt::format(
+      "seed {}: entry {}, newer by {}, patience {} ms, logged in {}, linked {}, expires {}, "
+      "latencies {} and {} ms, clock {} ms, by lease {}",
+      story.seed, story.entry, story.newer_entry, story.patience / 1ms, story.logged_in,
+      story.linked, story.expires, story.latency / 1ms, story.followers_latency / 1ms,
+      story.clock_error / 1ms, story.reads_by_lease);
+  for (const auto& [host, kind, at, length] : story.pauses) {
+    text += fmt::format("; host {} pauses in way {} at {} us for {} ms", host,
+                        static_cast<int>(kind), at / 1us, length / 1ms);
+  }
+  return text;
+}
+
+class Stage {
+ public:
+  explicit Stage(const Story& story) : story_(story) {
+    if (story.reads_by_lease) RestartToReadByLease();
+    runtime(story.entry).SetClockError(story.clock_error);
+    SetLatency(story.entry, story.latency);
+    world_.RunFor(8s);
+  }
+
+  // What the key holds in the end, or "newer" if no newer write was acknowledged.
+  std::string Play() {
+    Tenant later(cluster_, laptop_, story_.newer_entry);
+    EXPECT_EQ(later.Do({"SET", "k", "first"}), "OK");
+    if (story_.logged_in) {
+      EXPECT_TRUE(world_.Run(Connect().LogIn("acme", "secret", 15s)));
+      if (story_.linked) EXPECT_TRUE(world_.Run(client_->Call({"GET", "k"}, 15s)));
+    }
+    world_.RunFor(story_.linked ? world_.random().Between(0ms, 300ms) : Duration(7s));
+    for (const std::size_t follower : {1, 2}) SetLatency(follower, story_.followers_latency);
+
+    constexpr Duration kLead = 1ms;
+    for (const Pause& pause : story_.pauses) Plan(pause, kLead);
+    world_.RunFor(kLead);
+    SendOld();
+    world_.RunFor(story_.patience);
+    client_.reset();
+    world_.RunFor(1ms);
+    const bool acknowledged = later.Do({"SET", "k", "newer"}) == "OK";
+    world_.RunFor(10s);
+    return acknowledged ? later.Do({"GET", "k"}) : "newer";
+  }
+
+ private:
+  sim::Runtime& runtime(std::size_t host) { return cluster_.machine(host).runtime(); }
+  void SetLatency(std::size_t host, Duration latency) {
+    if (latency > 0s) cluster_.machine(host).network().conditions().latency = {latency, latency};
+  }
+  void RestartToReadByLease() {
+    Options options = cluster_.OptionsOf(kPrimary);
+    options.reads_by_lease = true;
+    cluster_.machine(kPrimary).Kill();
+    cluster_.Start(kPrimary, options);
+    world_.RunFor(5s);
+    EXPECT_TRUE(cluster_.Settle());
+  }
+  redis::Client& Connect() {
+    return client_.emplace(laptop_.runtime(), laptop_.network(),
+                           fmt::format("host-{}:1", story_.entry));
+  }
+  void SendOld() {
+    if (!story_.logged_in) Connect().Send({"AUTH", "acme", "secret"});
+    story_.expires ? client_->Send({"SET", "k", "old", "EX", "100000"})
+                   : client_->Send({"SET", "k", "old"});
+    for (int i = 0; i < story_.commands_behind; ++i) client_->Send({"GET", std::string(1000, 'k')});
+  }
+  void Plan(const Pause& pause, Duration lead) {
+    sim::Runtime& paused = runtime(pause.host);
+    world_.timeline().After(lead + pause.at, [&paused, pause] {
+      if (pause.kind == Kind::kClocksRun) return paused.Pause();
+      if (pause.kind != Kind::kLoopsStick) {
+        return paused.PauseWithClocks(/*wall_too=*/pause.kind == Kind::kClocksStand);
+      }
+      for (sim::LoopNumber loop = 0; loop < paused.loop_count(); ++loop) {
+        paused.Work(pause.length, loop);
+      }
+    });
+    if (pause.kind == Kind::kLoopsStick) return;
+    world_.timeline().After(lead + pause.at + pause.length, [&paused] { paused.Resume(); });
+  }
+
+  Story story_;
+  Cluster cluster_{story_.hosts, story_.seed, story_.shards};
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  std::optional<redis::Client> client_;
+};
+
+void ExpectNewerWriteStands(const Story& story) {
+  EXPECT_EQ(Stage(story).Play(), "newer") << Describe(story);
+}
+
+template <class T>
+T Pick(Random& random, std::initializer_list<T> choices) {
+  return choices.begin()[random.Below(choices.size())];
+}
+
+// One wall clock at most is wrong.
+Story Draw(Kind kind, std::uint64_t seed) {
+  Random random(seed * 4 + static_cast<std::uint64_t>(kind));
+  Story story{.entry = Pick<std::size_t>(random, {kPrimary, 1, kOutsider, kOutsider}),
+              .patience = random.Between(505ms, random.Chance(0.7) ? 550ms : 1500ms),
+              .newer_entry = Pick<std::size_t>(random, {kPrimary, kPrimary, 2}),
+              .logged_in = random.Chance(0.7),
+              .linked = random.Chance(0.6),
+              .expires = random.Chance(0.5),
+              .latency = Pick<Duration>(random, {0ms, 0ms, 3ms, 40ms, 150ms}),
+              .followers_latency = Pick<Duration>(random, {0ms, 0ms, 3ms, 150ms}),
+              .reads_by_lease = kind != Kind::kClocksRun && random.Chance(0.1),
+              .seed = seed};
+  // Before the write is read, or anywhere along its path.
+  const Duration path = 1500us + 3 * story.latency + story.followers_latency;
+  const Duration at = random.Chance(0.4) ? -500us : random.Between(0us, path);
+  const Duration length = random.Chance(0.8) ? random.Between(50ms, 1s) : random.Between(1s, 4s);
+  const std::size_t first = random.Chance(0.7) ? story.entry : kPrimary;
+  story.pauses.push_back({first, kind, at, length});
+  if (first == story.entry && random.Chance(0.2)) {
+    story.clock_error = random.Chance(0.5) ? length : -length;
+  }
+  if (random.Chance(0.5)) {
+    const std::size_t second = Pick(random, {story.entry, kPrimary});
+    const Duration gap = random.Between(1us, random.Chance(0.5) ? 100us : path);
+    const bool together = second != first && random.Chance(0.5);
+    story.pauses.push_back(
+        {second, second != first && kind == Kind::kClocksStand ? Kind::kWallIsPutRight : kind,
+         together ? at : at + length + gap, random.Between(50ms, 1s)});
+  }
+  return story;
+}
+
+class AnyPause : public testing::TestWithParam<std::tuple<Kind, std::uint32_t>> {};
+
+TEST_P(AnyPause, LetsNoClosedClientsWriteUndoANewerOne) {
+  const auto [kind, shards] = GetParam();
+  const char* const given = secure_getenv("NEAP_STORIES");
+  for (std::uint64_t seed = 1; seed <= (given != nullptr ? std::stoul(given) : 100); ++seed) {
+    Story story = Draw(kind, seed);
+    story.shards = shards;
+    ExpectNewerWriteStands(story);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(KindsAndShards, AnyPause,
+                         testing::Combine(testing::Values(Kind::kClocksRun, Kind::kWallIsPutRight,
+                                                          Kind::kClocksStand, Kind::kLoopsStick),
+                                          testing::Values(1, 3)));
+
+}  // namespace
+}  // namespace neap::host
