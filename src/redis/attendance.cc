@@ -30,6 +30,7 @@ Uptime Stalls::Ended() {
 
 // A stall leaves work in proportion to its length, behind which input stays unread.
 Duration Stalls::Uncounted(Uptime read_at) const {
+  if (read_at < ended_ + kBacklog) return kHeldUp;
   Duration sum{};
   for (const auto& [began, ended, length] : short_) {
     if (read_at >= ended + length * (kBacklog / kHeldUp)) continue;
@@ -57,6 +58,12 @@ void Attendance::OnInput(Uptime read_at, bool first) {
   if (!std::exchange(was_paused_, paused_) && first) next_since_ = read_at;
 }
 
+void Attendance::OnHeldUp(Duration length) {
+  if (length >= kHeldUp) return OnLostTime();
+  since_ -= length;
+  next_since_ -= length;
+}
+
 void Attendance::OnPause(bool paused) {
   paused_ = paused;
   was_paused_ = was_paused_ || paused;
@@ -66,6 +73,7 @@ void Attendance::OnPause(bool paused) {
 // after it was sent.
 void Attendance::OnReply() {
   if (ended_ || was_paused_) replied_ = runtime_.Now();
+  replied_after_end_ = ended_;
 }
 
 bool Attendance::ended() const {
@@ -91,24 +99,31 @@ Uptime Attendance::waiting_since() {
 
 bool Attendance::late() {
   const Uptime since = waiting_since();
-  return runtime_.Now() - since >= kEndCountsAfter;
+  return runtime_.Now() - since >= kLateAfter;
 }
 
-bool Attendance::MayHaveGone() {
+bool Attendance::Gone(Uptime replied) {
   if (gone_) return true;
   if (!late() || !ended()) return false;
-  return stream_.broken() || replied_ < std::max(lost_time_, runtime_.Now() - kHeldUp);
+  return stream_.broken() || replied < std::max(lost_time_, runtime_.Now() - kHeldUp);
+}
+
+// This is asked about a write that has its place. It is enough that its client only stopped
+// sending, however long ago a reply showed that.
+bool Attendance::MayHaveGone() {
+  return gone_ ||
+         (late() && Gone(replied_after_end_ && replied_ >= lost_time_ ? Uptime::max() : replied_));
 }
 
 Result<> Attendance::CheckPresent() {
-  gone_ = MayHaveGone();
+  gone_ = Gone(replied_);
   return Presence();
 }
 
 bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && ended(); }
 
 Task<> Attendance::AwaitEcho() {
-  if (MayHaveGone()) co_return;  // There was no reply to send.
+  if (Gone(replied_)) co_return;  // There was no reply to send.
   const Uptime deadline = runtime_.Now() + kEchoLimit;
   do {
     co_await io::Sleep(runtime_, kEchoPause);

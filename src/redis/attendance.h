@@ -17,9 +17,9 @@
 
 namespace neap::redis {
 
-// A shorter stall goes unnoticed. So an end counts this much before its request is late.
+// A shorter stall goes unnoticed. So a request is late by this much before it seems kHeldUp old.
 inline constexpr Duration kLeastStall = 100ms;
-inline constexpr Duration kEndCountsAfter = kHeldUp - kLeastStall;
+inline constexpr Duration kLateAfter = kHeldUp - kLeastStall;
 // What is read this soon after a long stall may have lain in the kernel all through it.
 inline constexpr Duration kBacklog = 2 * kHeldUp;
 
@@ -30,7 +30,7 @@ class Stalls {
 
   // When the last one of kHeldUp or more ended. That may be now: input is read before timers fire.
   [[nodiscard]] Uptime Ended();
-  // After that call: how much the shorter ones may add to the age of what was read at that time.
+  // After that call: how much they may add to the age of what was read at that time.
   [[nodiscard]] Duration Uncounted(Uptime read_at) const;
 
  private:
@@ -62,6 +62,8 @@ class Attendance final : public Caller {
   void OnInput(Uptime read_at, bool first);
   // All that came before that input has been answered.
   void OnCaughtUp() { since_ = next_since_; }
+  // The input so far may have lain unread for this long, behind another loop.
+  void OnHeldUp(Duration length);
   void OnPause(bool paused);
   void OnEnd();
   // A reply has been sent, or the client has taken some of one.
@@ -87,6 +89,7 @@ class Attendance final : public Caller {
 
  private:
   [[nodiscard]] bool late();
+  [[nodiscard]] bool Gone(Uptime replied);
   [[nodiscard]] Result<> Presence() const;
 
   io::Runtime& runtime_;
@@ -97,6 +100,7 @@ class Attendance final : public Caller {
   std::optional<Uptime> idle_since_;
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.
+  bool replied_after_end_ = false;  // The last surely did.
   internal::LinkedList<EndWatcher> watchers_;
   bool paused_ = false;
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.

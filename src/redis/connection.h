@@ -18,8 +18,11 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
              std::function<void()> finished);
   ~Connection();
 
-  // What was received before it had the stream.
-  void TakeFirstInput(std::string_view bytes) { OnData(bytes); }
+  // What was received before it had the stream, and how long that may have lain unread.
+  void TakeFirstInput(std::string_view bytes, Duration held_up) {
+    OnData(bytes);
+    attendance_.OnHeldUp(held_up);
+  }
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
   // Asked once in each kPatrolPause. Whether it must be destroyed, whatever it is doing.

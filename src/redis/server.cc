@@ -5,6 +5,7 @@
 
 #include "redis/client_list.h"
 #include "redis/connection.h"
+#include "redis/held_up.h"
 #include "redis/limits.h"
 
 namespace neap::redis {
@@ -24,7 +25,7 @@ class Lobby {
     commons.close = std::bind_front(&Lobby::Finish, this);
   }
 
-  void Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {
+  void Admit(std::unique_ptr<io::Stream> stream, std::string_view input, Duration held_up) {
     if (connections_.size() >=
         std::min(commons.options.max_connections, commons.options.descriptors)) {
       ++commons.counters.limit_refusals;
@@ -41,7 +42,7 @@ class Lobby {
     if (patrol_.empty()) patrol_.Spawn(Patrol());
     if (input.empty()) return;
     RunReady();  // It then waits for input, as if that were still to come.
-    connection.TakeFirstInput(input);
+    connection.TakeFirstInput(input, held_up);
   }
 
   Task<> Drain() {
@@ -106,7 +107,10 @@ void Server::Prepare(io::Network& network, const Address& address) {
 }
 
 void Server::Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {
-  lobby_->Admit(std::move(stream), input);
+  if (auto* const held_up = dynamic_cast<HeldUp*>(stream.get())) {
+    return lobby_->Admit(std::move(held_up->stream), input, held_up->length);
+  }
+  lobby_->Admit(std::move(stream), input, Duration::zero());
 }
 
 Task<> Server::Drain() {

@@ -178,6 +178,10 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
   }
 }
 
+bool OwesEndedClient(const Session& session) {
+  return !session.out.view().empty() && session.pipe.attendance().ended();
+}
+
 // Of only so much that it holds up nobody.
 std::uint64_t Fingerprint(Args args, std::uint64_t seed) {
   for (const std::string_view word : args.first(std::min<std::size_t>(args.size(), 256))) {
@@ -300,14 +304,17 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   co_return Failure(Explain(footer.error(), load.writes));
 }
 
+// The replies so far may be all that shows whether a client has only stopped sending.
 bool Session::MustWaitToSend(Load load) const {
-  return load.bulk() || (load.writes && pipe.attendance().doubtful());
+  return load.bulk() || (load.writes && (OwesEndedClient(*this) || pipe.attendance().doubtful()));
 }
 
 Task<> Session::AwaitSending(Load load) {
   if (load.writes && pipe.attendance().doubtful()) {
     co_await pipe.AwaitReader(SIZE_MAX);
     co_await pipe.attendance().AwaitEcho();
+  } else if (load.writes && OwesEndedClient(*this)) {
+    co_await pipe.AwaitReader(SIZE_MAX);
   }
   if (load.bulk()) co_await AwaitIntake(load.bytes);
 }

@@ -15,7 +15,6 @@ constexpr Duration kIdleTick = 5 * kTick;
 static_assert(AtMost(kIdleTick) - kIdleTick < clock::kTolerance);
 // Two may be replicas', and one of the others down.
 constexpr std::size_t kMachinesAsked = 4;
-constexpr Duration kLeastLeap = 100ms;
 
 Instant LatestBy(const clock::Sample& sample, Uptime now) {
   const Duration passed = now - sample.asked;
@@ -26,8 +25,8 @@ Instant LatestBy(const clock::Sample& sample, Uptime now) {
 // count may have stood still too, and its wall clock may be wrong.
 bool Leaps(const Link& link, const Pong& pong, Uptime now) {
   if (link.answered_beat() == 0) return false;
-  const Duration most = AtMost(now - link.sample().asked) + kLeastLeap;
-  return pong.clock.latest >= link.sample().clock.latest + most ||
+  const Duration most = AtMost(now - link.sample().asked) + kJitter;
+  return pong.clock.latest >= link.sample().clock.latest + most + clock::kTolerance ||
          (pong.answered && link.sampled() != Uptime::min() &&
           *pong.answered >= link.sampled() + most);
 }

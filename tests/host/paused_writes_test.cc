@@ -139,7 +139,8 @@ class Stage {
 };
 
 void ExpectNewerWriteStands(const Story& story) {
-  EXPECT_EQ(Stage(story).Play(), "newer") << Describe(story);
+  const std::string held = Stage(story).Play();
+  EXPECT_EQ(held, "newer") << Describe(story) << ": " << held;
 }
 
 template <class T>

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/rare.h"
+#include "host/routing/looks.h"
 
 namespace neap::host {
 
@@ -174,7 +175,11 @@ CallBacks::Unlogged::~Unlogged() {
 }
 
 bool CallBacks::Unlogged::refused() const {
-  return forwarder_->failed() || std::ranges::binary_search(call_->withdrawn, tag_.request);
+  const auto named = [this](std::uint64_t request) {
+    return std::ranges::binary_search(call_->withdrawn, request);
+  };
+  return forwarder_->failed() || named(tag_.request) ||
+         (deserted_ && named(OnTrustMark(tag_.request)));
 }
 
 void CallBacks::OnDeserted(const rpc::Channel& channel, Deserted deserted) {

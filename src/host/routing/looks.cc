@@ -50,7 +50,16 @@ void NoteStandstill(const replication::Context& context, redis::Caller& caller) 
   if (!late && since < leapt + redis::kBacklog) caller.OnLostTime();
 }
 
-Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kEndCountsAfter; }
+Uptime ForwardedSince(const replication::Links& links, Uptime heard, Duration began) {
+  const Uptime since = heard + began;
+  return LastLeap(links) >= std::min(heard, since) ? since - redis::kHeldUp : since;
+}
+
+Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kLateAfter; }
+
+bool IsOnTrust(redis::Caller& caller) {
+  return !caller.blocking() && !caller.backlogged() && caller.ended();
+}
 
 void AskClocks(replication::Commons& commons) {
   for (const auto& link : ClocksToAsk(commons)) link->Want(commons.last_beat + 1);
@@ -89,7 +98,8 @@ Result<> OwnClientFence::Pass() {
       return Fail(ErrorKind::kUnavailable, "{}", kPassedUnseen);
     }
   }
-  return MustHaveClient() ? caller_->CheckPresent() : Result<>();
+  const bool gone = (on_trust_ || MustHaveClient()) && caller_->MayHaveGone();
+  return gone ? caller_->CheckPresent() : Result<>();
 }
 
 }  // namespace neap::host

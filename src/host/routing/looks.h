@@ -6,6 +6,9 @@
 // - A write whose client has ended goes on only once another machine's clock has been heard. It
 //   has its place by then, and the question travels while it queues. No other write asks.
 // - A write that was passed starts again, if its look may have gone by such clocks.
+//
+// If the client has ended by the look, a newer write may have gone first already. Such a write is
+// *on trust*: it runs only while it is young, or once a reply has shown that its client is there.
 #pragma once
 
 #include <string_view>
@@ -21,8 +24,17 @@ inline constexpr std::string_view kPassedUnseen = "it was passed while its prima
 // Tells the client if peers' clocks have shown that this host's stood still while it waited.
 void NoteStandstill(const replication::Context& context, redis::Caller& caller);
 
+// On the primary: since when a forwarded write's client may have waited. See Router::Forward.
+[[nodiscard]] Uptime ForwardedSince(const replication::Links& links, Uptime heard, Duration began);
+
 // Until then its end does not count.
 [[nodiscard]] Uptime YoungUntil(redis::Caller& caller);
+
+// Ask it at the look. An end that came behind unread input is a bulk load's.
+[[nodiscard]] bool IsOnTrust(redis::Caller& caller);
+// Among those that a write's first call back withdraws, this says that it is on trust. No request
+// has an even number.
+[[nodiscard]] constexpr std::uint64_t OnTrustMark(std::uint64_t request) { return request - 1; }
 
 // Waits for nothing.
 void AskClocks(replication::Commons& commons);
@@ -55,6 +67,7 @@ class OwnClientFence final : public KeepingFence {
         arrival_(replicas.context()),
         caller_(caller) {}
 
+  void set_on_trust(bool on_trust) { on_trust_ = on_trust; }
   [[nodiscard]] Result<> Pass() override;
   // Whether it has refused the write until its client has been looked for again.
   [[nodiscard]] bool lapsed() const { return lapsed_; }
@@ -67,6 +80,7 @@ class OwnClientFence final : public KeepingFence {
   const WriteOrder::Place& own_place_;
   Arrival arrival_;
   redis::Caller* caller_;
+  bool on_trust_ = false;
   bool lapsed_ = false;
 };
 

@@ -88,19 +88,22 @@ void OutcomeFinder::Serve(rpc::Handlers& handlers) {
         replication::Context& context = replicas_.context();
         Uptime left = Uptime::min();
         Uptime young_until = Uptime::min();
+        StillWaiting::Reply reply;
         for (const WriteTag& tag : call.arrived) {
           const auto found = sent_.find(tag.request);
           if (found == sent_.end()) continue;
           const Sent& sent = *found->second;
           if (sent.stand_by_until_ != Uptime{} || sent.caller_ == nullptr) continue;
           if (!sent.caller_->ended()) continue;
+          if (context.runtime.format() >= Format::kV6 && IsOnTrust(*sent.caller_)) {
+            reply.withdrawn.push_back(OnTrustMark(tag.request));
+          }
           left = std::max(left, sent.left_);
           young_until = std::max(young_until, YoungUntil(*sent.caller_));
         }
         if (young_until > context.runtime.Now()) {
           co_await AwaitClocks(context.commons, left, young_until);
         }
-        StillWaiting::Reply reply;
         for (const WriteTag& tag : call.arrived) {
           const auto sent = sent_.find(tag.request);
           if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {

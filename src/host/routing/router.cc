@@ -273,7 +273,8 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   std::optional<ForwardFence> fence;
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
-    place.emplace(write_order_, forward.id, forward.batch, *forward.heard + forward.began);
+    place.emplace(write_order_, forward.id, forward.batch,
+                  ForwardedSince(context_.links, *forward.heard, forward.began));
     fence.emplace(replicas_, call_backs_, *place, channel, *forward.heard,
                   forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);
@@ -506,6 +507,7 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
       co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
       NoteStandstill(context_, *caller);
       NEAP_CO_TRY(caller->CheckPresent());
+      fence.set_on_trust(IsOnTrust(*caller));
     }
     const std::uint64_t epoch = way.route->record.config.epoch;
     Attempt attempt = co_await RunHere(id, batch, out, tab, &fence, nullptr, /*forwarded=*/false);
@@ -534,6 +536,11 @@ Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime d
 Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::string& out,
                                       tenancy::Tab& tab, KeepingFence* fence,
                                       const CallBacks::Unlogged* unlogged, bool forwarded) {
+  // A write's place says nothing of what another primary has done meanwhile.
+  const auto epoch = [&] {
+    return replicas_.PrimaryOf(id) != nullptr ? replicas_.Find(id)->record().config.epoch : 0;
+  };
+  const std::uint64_t came_in = batch.writes ? epoch() : 0;
   if (call_backs_.Needed(id)) co_await call_backs_.Await(id, unlogged);
   // A primary with no followers may have heard no other clock.
   if (const auto* own = replicas_.Find(id);
@@ -568,6 +575,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     if (needs_room) co_await limit_shares_.MakeRoom(id);
   }
   for (redis::Culprit culprit; replication::Primary* const primary = replicas_.PrimaryOf(id);) {
+    if (batch.writes && epoch() != came_in) break;
     const std::size_t start = out.size();
     const auto slot_counts = slot_samples_.Find(id);
     const auto body = [&](engine::Transaction& transaction) {

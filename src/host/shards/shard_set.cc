@@ -9,6 +9,8 @@
 #include "host/shards/memory_parts.h"
 #include "host/shards/through_main.h"
 #include "io/crossing.h"
+#include "redis/attendance.h"
+#include "redis/held_up.h"
 
 namespace neap::host {
 namespace {
@@ -187,13 +189,17 @@ Task<Result<>> ShardSet::Start() {
   if (further_.empty()) {
     NEAP_CO_TRY(main_.tenants().Listen(parts_.network, options.self.client));
   } else {
-    const auto give = [this](std::uint32_t index, std::unique_ptr<io::Stream> stream,
-                             std::string input) {
-      io::Move(
-          loops_->main(), loops_->at(index), std::move(stream),
-          [shard = owners_[index], input = std::move(input)](std::unique_ptr<io::Stream> moved) {
-            shard->tenants().Admit(std::move(moved), input);
-          });
+    io::Runtime& runtime = main_.replicas().context().runtime;
+    const auto give = [this, &runtime, stalls = std::make_shared<redis::Stalls>(runtime)](
+                          std::uint32_t index, std::unique_ptr<io::Stream> stream,
+                          std::string input) {
+      std::ignore = stalls->Ended();
+      io::Move(loops_->main(), loops_->at(index), std::move(stream),
+               [shard = owners_[index], input = std::move(input),
+                held_up = stalls->Uncounted(runtime.Now())](std::unique_ptr<io::Stream> moved) {
+                 shard->tenants().Admit(std::make_unique<redis::HeldUp>(std::move(moved), held_up),
+                                        input);
+               });
     };
     const std::size_t descriptors = ShareOutDescriptors(options.open_file_limit).tenants;
     usher_.emplace(main_.replicas(), give,

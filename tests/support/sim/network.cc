@@ -36,6 +36,8 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   void PauseReceiving(bool paused);
   void Write(Bytes bytes);
   [[nodiscard]] std::size_t unsent_bytes() const;
+  // A closed end takes nothing: it answers with a reset.
+  [[nodiscard]] std::size_t untaken_bytes() const { return unsent_bytes() + unwanted_bytes_; }
   [[nodiscard]] bool broken() const { return broken_ || reset_; }
   [[nodiscard]] bool refused() const { return refused_; }
   [[nodiscard]] bool hung_up() const;
@@ -98,6 +100,7 @@ class Network::Socket : public std::enable_shared_from_this<Socket> {
   std::vector<Bytes> before_joining_;
   std::deque<Segment> inbound_;
   std::size_t inbound_bytes_ = 0;
+  std::size_t unwanted_bytes_ = 0;
   Duration trickling_until_{};
 };
 
@@ -121,6 +124,7 @@ class Network::Stream final : public io::Stream {
     if (!runtime_.ending() && !bytes.empty()) socket_->Write(std::move(bytes));
   }
   [[nodiscard]] std::size_t unsent_bytes() const override { return socket_->unsent_bytes(); }
+  [[nodiscard]] std::size_t untaken_bytes() const override { return socket_->untaken_bytes(); }
   [[nodiscard]] bool broken() const override { return socket_->broken(); }
   [[nodiscard]] bool refused() const override { return socket_->refused(); }
   [[nodiscard]] bool hung_up() const override { return socket_->hung_up(); }
@@ -219,6 +223,7 @@ bool Network::Socket::hung_up() const {
 
 void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   if (peer_->closed_) {
+    unwanted_bytes_ += bytes.size();
     // A machine that has rebooted knows nothing of the connection, and says so.
     const bool heard = home_.Reaches(peer_->home_) && peer_->home_.Reaches(home_);
     if (heard && inbound_.empty()) return Break(Lag(), "Connection reset by peer");
