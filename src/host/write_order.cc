@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
-#include "redis/attendance.h"
+#include "redis/limits.h"
 
 namespace neap::host {
 namespace {
@@ -19,7 +19,7 @@ constexpr std::uint64_t kEveryKey = 1;
 
 WriteOrder::Place::Place(WriteOrder& order, DbId db, const redis::Batch& batch,
                          Uptime waiting_since)
-    : order_(order), db_(db), batch_(batch), late_at_(waiting_since + redis::kLateAfter) {
+    : order_(order), db_(db), batch_(batch), late_at_(waiting_since + redis::kHeldUp) {
   if (!batch.writes) return;
   const Uptime now = order.runtime_.Now();
   order.FindLate(now);

@@ -11,6 +11,8 @@ constexpr Duration kPulse = kLeastStall * 2 / 3;
 // It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
 constexpr Duration kEchoPause = 20ms;
 constexpr Duration kEchoLimit = 1s;
+// From reading a backlog until an end that was behind it has come.
+constexpr Duration kRoomMade = 250ms;
 
 }  // namespace
 
@@ -51,6 +53,7 @@ void Attendance::OnIdle() {
 }
 
 void Attendance::OnInput(Uptime read_at, bool first) {
+  last_input_ = read_at;
   const Duration idle =
       read_at - std::min(std::exchange(idle_since_, {}).value_or(read_at), read_at);
   since_ += idle;
@@ -69,11 +72,9 @@ void Attendance::OnPause(bool paused) {
   was_paused_ = was_paused_ || paused;
 }
 
-// A reply says nothing of a later end. But the end of a bulk load comes behind unread input, long
-// after it was sent.
 void Attendance::OnReply() {
-  if (ended_ || was_paused_) replied_ = runtime_.Now();
-  replied_after_end_ = ended_;
+  replied_after_end_ = ended_ || (was_paused_ && ended());
+  if (replied_after_end_ || was_paused_) replied_ = runtime_.Now();
 }
 
 bool Attendance::ended() const {
@@ -93,37 +94,38 @@ void Attendance::OnEnd() {
 
 Uptime Attendance::waiting_since() {
   lost_time_ = std::max(lost_time_, stalls_.Ended());
-  if (since_ < lost_time_ + kBacklog) return std::min(since_, lost_time_ - kHeldUp);
-  return since_ - stalls_.Uncounted(since_);
+  const Uptime since = since_ - kLeastStall - stalls_.Uncounted(since_);
+  return since_ < lost_time_ + kBacklog ? std::min(since, lost_time_ - kHeldUp) : since;
 }
 
 bool Attendance::late() {
   const Uptime since = waiting_since();
-  return runtime_.Now() - since >= kLateAfter;
+  return runtime_.Now() - since >= kHeldUp;
 }
 
-bool Attendance::Gone(Uptime replied) {
+// A reply says nothing of a later end. But the end of a bulk load waits with its sender, and comes
+// as soon as reading has made room for it.
+bool Attendance::Gone(Duration reply_lasts) {
   if (gone_) return true;
   if (!late() || !ended()) return false;
-  return stream_.broken() || replied < std::max(lost_time_, runtime_.Now() - kHeldUp);
+  if (stream_.broken() || replied_ < lost_time_) return true;
+  if (replied_after_end_) return replied_ < runtime_.Now() - reply_lasts;
+  return replied_ < runtime_.Now() - kHeldUp || replied_ > last_input_ + kRoomMade;
 }
 
 // This is asked about a write that has its place. It is enough that its client only stopped
 // sending, however long ago a reply showed that.
-bool Attendance::MayHaveGone() {
-  return gone_ ||
-         (late() && Gone(replied_after_end_ && replied_ >= lost_time_ ? Uptime::max() : replied_));
-}
+bool Attendance::MayHaveGone() { return Gone(24h); }
 
 Result<> Attendance::CheckPresent() {
-  gone_ = Gone(replied_);
+  gone_ = Gone(kHeldUp);
   return Presence();
 }
 
 bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && ended(); }
 
 Task<> Attendance::AwaitEcho() {
-  if (Gone(replied_)) co_return;  // There was no reply to send.
+  if (Gone(kHeldUp)) co_return;  // There was no reply to send.
   const Uptime deadline = runtime_.Now() + kEchoLimit;
   do {
     co_await io::Sleep(runtime_, kEchoPause);

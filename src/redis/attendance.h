@@ -17,9 +17,8 @@
 
 namespace neap::redis {
 
-// A shorter stall goes unnoticed. So a request is late by this much before it seems kHeldUp old.
+// A shorter stall goes unnoticed, so every request is taken to have waited this much more.
 inline constexpr Duration kLeastStall = 100ms;
-inline constexpr Duration kLateAfter = kHeldUp - kLeastStall;
 // What is read this soon after a long stall may have lain in the kernel all through it.
 inline constexpr Duration kBacklog = 2 * kHeldUp;
 
@@ -89,7 +88,7 @@ class Attendance final : public Caller {
 
  private:
   [[nodiscard]] bool late();
-  [[nodiscard]] bool Gone(Uptime replied);
+  [[nodiscard]] bool Gone(Duration reply_lasts);
   [[nodiscard]] Result<> Presence() const;
 
   io::Runtime& runtime_;
@@ -97,6 +96,7 @@ class Attendance final : public Caller {
   const io::Stream& stream_;
   Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
   Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
+  Uptime last_input_ = since_;
   std::optional<Uptime> idle_since_;
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.

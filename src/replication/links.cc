@@ -22,13 +22,20 @@ Instant LatestBy(const clock::Sample& sample, Uptime now) {
 }
 
 // Whether the peer has got further since its last answer than this host's count allows. Its own
-// count may have stood still too, and its wall clock may be wrong.
-bool Leaps(const Link& link, const Pong& pong, Uptime now) {
+// count may have stood still too. But a wall clock may step, so that takes a second which has.
+bool Leaps(const Links& links, const Link& link, const Pong& pong, Uptime now) {
   if (link.answered_beat() == 0) return false;
   const Duration most = AtMost(now - link.sample().asked) + kJitter;
-  return pong.clock.latest >= link.sample().clock.latest + most + clock::kTolerance ||
-         (pong.answered && link.sampled() != Uptime::min() &&
-          *pong.answered >= link.sampled() + most);
+  if (pong.answered && link.sampled() != Uptime::min() && *pong.answered >= link.sampled() + most) {
+    return true;
+  }
+  if (pong.clock.latest < link.sample().clock.latest + most + clock::kTolerance) return false;
+  return std::ranges::any_of(links.all(), [&](const auto& named) {
+    const Link& other = *named.second;
+    return other.channel() != nullptr && !links.ShareAClock(link, other) &&
+           !links.SharesOurClock(other) &&
+           other.sample().clock.earliest < other.sample().clock.latest;
+  });
 }
 
 }  // namespace
@@ -171,7 +178,7 @@ void Links::OnPong(Link& link, const Pong& pong) {
   const bool changed = std::exchange(first.shards_, shards) != shards;
   const Uptime now = runtime_.Now();
   // It is this host that may have stood still, so every link tells of it.
-  if (Leaps(link, pong, now)) {
+  if (&link == &first && Leaps(*this, link, pong, now)) {
     for (const auto& [peer, each] : links_) each->leapt_ = now;
   }
   link.OnPong(pong, now);

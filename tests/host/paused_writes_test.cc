@@ -1,10 +1,9 @@
 // A client gives its write up while a host is paused, closes, and writes again.
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <array>
-#include <memory>
+#include <optional>
 
+#include "redis/limits.h"
 #include "tests/host/tenant.h"
 
 namespace neap::host {
@@ -179,6 +178,187 @@ Story Draw(Kind kind, std::uint64_t seed) {
          together ? at : at + length + gap, random.Between(50ms, 1s)});
   }
   return story;
+}
+
+// Bug 29.20.
+TEST(AClosedClientsWrite, UndoesNothingAfterTwoShortPauses) {
+  for (const Kind kind : {Kind::kClocksRun, Kind::kWallIsPutRight, Kind::kLoopsStick}) {
+    ExpectNewerWriteStands(
+        {.entry = kOutsider,
+         .pauses = {{kOutsider, kind, -500us, 300ms}, {kOutsider, kind, 299600us, 300ms}}});
+  }
+}
+
+// Bug 29.21.
+TEST(AClosedClientsWrite, NorAfterAPauseThatNoClockOfItsHostShows) {
+  for (const std::size_t entry : {kPrimary, kOutsider}) {
+    for (const Duration length : {600ms, 3000ms}) {
+      for (const bool linked : {false, true}) {
+        ExpectNewerWriteStands({.entry = entry,
+                                .pauses = {{entry, Kind::kClocksStand, -500us, length}},
+                                .logged_in = linked,
+                                .linked = linked,
+                                .expires = true});
+      }
+    }
+  }
+}
+
+TEST(AClosedClientsWrite, NorIfThatPausePutsAFastClockRightAndTheLinkIsNew) {
+  for (const bool reads_by_lease : {false, true}) {
+    ExpectNewerWriteStands({.entry = kOutsider,
+                            .pauses = {{kOutsider, Kind::kClocksStand, -500us, 700ms}},
+                            .linked = false,
+                            .clock_error = 700ms,
+                            .reads_by_lease = reads_by_lease});
+  }
+}
+
+TEST(AClosedClientsWrite, NorIfTheOtherHostsWerePausedWithIt) {
+  Story story{.entry = kOutsider, .pauses = {{kOutsider, Kind::kClocksStand, -500us, 700ms}}};
+  for (const std::size_t neighbour : {4, 5}) {
+    story.pauses.push_back({neighbour, Kind::kWallIsPutRight, -500us, 700ms});
+  }
+  story.linked = false;
+  ExpectNewerWriteStands(story);
+}
+
+// Bug 29.22. It waits for the followers' clocks, and its close is behind its input or is not.
+TEST(AClosedClientsWrite, NorIfItsPrimaryStoodStillWhileItWaitedThere) {
+  for (const std::size_t entry : {kPrimary, kOutsider}) {
+    for (const int commands_behind : {0, 4000}) {
+      SCOPED_TRACE(commands_behind);
+      ExpectNewerWriteStands({.entry = entry,
+                              .pauses = {{1, Kind::kClocksRun, -500us, 800ms},
+                                         {2, Kind::kClocksRun, -500us, 800ms},
+                                         {kPrimary, Kind::kWallIsPutRight, 20ms, 600ms}},
+                              .expires = true,
+                              .commands_behind = commands_behind});
+    }
+  }
+}
+
+class ClosedClients : public testing::Test {
+ protected:
+  explicit ClosedClients(std::uint32_t shards = Cluster::DefaultShards())
+      : cluster_(4, 1, shards) {}
+
+  sim::Runtime& runtime(std::size_t host) { return cluster_.machine(host).runtime(); }
+  void ExpectNewerWriteStands() {
+    EXPECT_EQ(later_.Do({"SET", "k", "newer"}), "OK");
+    world_.RunFor(5s);
+    EXPECT_EQ(later_.Do({"GET", "k"}), "newer");
+  }
+
+  Cluster cluster_;
+  sim::World& world_ = cluster_.world();
+  sim::Machine& laptop_ = world_.AddMachine("laptop");
+  Tenant later_{cluster_, laptop_, kPrimary};
+};
+
+// Bug 29.23. A full batch is answered before the write is sent on. Then the client sends one more
+// command, or has sent so many that they are not being read.
+TEST_F(ClosedClients, AreNotShownToBeThereByAReplyFromBeforeTheirClose) {
+  sim::Network& link = cluster_.machine(kOutsider).network();
+  for (const bool backlogged : {false, true}) {
+    SCOPED_TRACE(backlogged);
+    {
+      Tenant client(cluster_, laptop_, kOutsider);
+      ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
+      runtime(2).Pause();
+      for (std::size_t i = 0; i < redis::kTurnCommands; ++i) client.Send({"SET", "other", "v"});
+      client.Send({"SET", "k", "old"});
+      world_.RunFor(50ms);
+      for (int i = 0; backlogged && i < 100; ++i) client.Send({"ECHO", std::string(1000, 'e')});
+      world_.RunFor(380ms);
+      link.Cut(cluster_.machine(kPrimary).network());
+      runtime(2).Resume();
+      world_.RunFor(20ms);
+      if (!backlogged) client.Send({"PING"});
+      world_.RunFor(60ms);
+    }
+    world_.timeline().After(20ms, [&link] { link.HealAll(); });
+    ExpectNewerWriteStands();
+  }
+}
+
+// Bug 29.24. It is young when it comes to its primary, and then waits for the followers' clocks.
+TEST_F(ClosedClients, HaveNoWriteDoneLateThatWasPassedBeforeItCame) {
+  for (const std::size_t host : {kPrimary, kOutsider}) {
+    SCOPED_TRACE(host);
+    {
+      Tenant client(cluster_, laptop_, host);
+      ASSERT_EQ(client.Do({"SET", "k", "first"}), "OK");
+      runtime(2).Pause();
+      client.Send({"CLIENT", "LIST"});
+      client.Send({"SET", "k", "old", "EX", "1000"});
+      world_.RunFor(50ms);
+    }
+    later_.Send({"SET", "k", "newer"});
+    world_.RunFor(50ms);
+    // Its answer to the list is the last thing that it sends.
+    runtime(1).Pause();
+    cluster_.machine(2).network().Cut(cluster_.machine(kPrimary).network());
+    runtime(2).Resume();
+    world_.RunFor(600ms);
+    runtime(1).Resume();
+    cluster_.machine(2).network().HealAll();
+    EXPECT_EQ(later_.Receive(), "OK");
+    world_.RunFor(5s);
+    EXPECT_EQ(later_.Do({"GET", "k"}), "newer");
+  }
+}
+
+TEST_F(ClosedClients, HaveTheirWritesDoneInOrderThoughAnotherHostsClockSteps) {
+  cluster_.machine(kPrimary).network().conditions().latency = {3ms, 3ms};
+  for (const std::size_t host : {kPrimary, kOutsider}) {
+    ASSERT_EQ(later_.Do({"SET", "n", "0"}), "OK");
+    Tenant next(cluster_, laptop_, host);
+    for (int i = 1; i <= 50; ++i, world_.RunFor(50ms)) {
+      if (i % 20 == 0) runtime(1).SetClockError(runtime(1).clock_error() + 300ms);
+      {
+        Tenant client(cluster_, laptop_, host);
+        client.Send({"INCR", "n"});
+        world_.RunFor(1us);
+      }
+      world_.RunFor(1ms);
+      ASSERT_EQ(next.Do({"INCR", "n"}), std::to_string(2 * i)) << host;
+    }
+  }
+}
+
+class ClientsOfShards : public ClosedClients {
+ protected:
+  ClientsOfShards() : ClosedClients(2) {}
+};
+
+// Bug 29.25.
+TEST_F(ClientsOfShards, UndoNothingIfTheyClosedWhileTheMainLoopAloneWasStuck) {
+  {
+    redis::Client client(laptop_.runtime(), laptop_.network(), "host-3:1");
+    runtime(kOutsider).Work(700ms);
+    client.Send({"AUTH", "acme", "secret"});
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(550ms);
+  }
+  ExpectNewerWriteStands();
+}
+
+// Bug 27.62. A login that came in pieces sent its connection to a shard with no link yet.
+TEST_F(ClientsOfShards, HoldUpNobodyBecauseTheirLoginsCameInPieces) {
+  cluster_.machine(kOutsider).network().conditions().latency = {200ms, 200ms};
+  laptop_.network().conditions().split_chance = 1;
+  world_.RunFor(10s);
+  for (int i = 0; i < 8; ++i) {
+    Tenant far(cluster_, laptop_, kOutsider);
+    far.Send({"SET", "k", "theirs"});
+    for (int j = 0; j < 20; ++j, world_.RunFor(40ms)) {
+      const Duration began = world_.elapsed();
+      ASSERT_EQ(later_.Do({"SET", "k", "mine"}), "OK");
+      ASSERT_LT((world_.elapsed() - began) / 1ms, 50);
+    }
+    ASSERT_EQ(far.Receive(), "OK");
+  }
 }
 
 class AnyPause : public testing::TestWithParam<std::tuple<Kind, std::uint32_t>> {};

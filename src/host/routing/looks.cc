@@ -21,17 +21,32 @@ Uptime LastLeap(const replication::Links& links) {
 // and the nearest of the others serves unless it is new.
 Clocks ClocksToAsk(const replication::Commons& commons) {
   const Uptime old = commons.services.runtime.Now() - redis::kBacklog - redis::kHeldUp;
+  const auto rank = [old](const Link& link) {
+    return std::pair(link.down_since() > old, link.least_trip());
+  };
   std::shared_ptr<Link> nearest;
   for (const auto& [peer, link] : commons.links.all()) {
-    if (link->channel() == nullptr || link->down_since() > old) continue;
-    if (nearest && nearest->least_trip() <= link->least_trip()) continue;
+    if (link->channel() == nullptr || (nearest && rank(*nearest) <= rank(*link))) continue;
     if (!commons.links.SharesOurClock(*link)) nearest = link;
   }
   Clocks clocks;
   std::ranges::copy_if(commons.neighbours.links(), std::back_inserter(clocks),
                        [](const auto& link) { return link->answered_beat() > 0; });
-  if (nearest) clocks.push_back(std::move(nearest));
+  if (nearest && (clocks.empty() || nearest->down_since() <= old) &&
+      std::ranges::count(clocks, nearest) == 0) {
+    clocks.push_back(std::move(nearest));
+  }
   return clocks;
+}
+
+// One that has just stepped may have stood still along with this host's, so it needs a second.
+bool Heard(const Clocks& clocks, Uptime asked_after) {
+  std::size_t heard = 0;
+  for (const auto& link : clocks) {
+    const clock::Sample& sample = link->sample();
+    if (sample.asked > asked_after) heard += sample.clock.earliest < sample.clock.latest ? 1 : 2;
+  }
+  return heard >= std::min<std::size_t>(clocks.size(), 2);
 }
 
 Task<> Relay(Signal& from, Signal& to) {
@@ -50,12 +65,16 @@ void NoteStandstill(const replication::Context& context, redis::Caller& caller) 
   if (!late && since < leapt + redis::kBacklog) caller.OnLostTime();
 }
 
-Uptime ForwardedSince(const replication::Links& links, Uptime heard, Duration began) {
+// The wall clock steps forward as a machine wakes, and that is doubted for a while.
+Uptime ForwardedSince(replication::Context& context, Uptime heard, Duration began) {
   const Uptime since = heard + began;
-  return LastLeap(links) >= std::min(heard, since) ? since - redis::kHeldUp : since;
+  const Instant wall = context.runtime.WallTime();
+  const bool stepped = context.links.clock().Read(context.runtime.Now(), wall).earliest < wall;
+  const bool leapt = LastLeap(context.links) >= std::min(heard, since);
+  return stepped || leapt ? since - redis::kHeldUp : since;
 }
 
-Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kLateAfter; }
+Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kHeldUp; }
 
 bool IsOnTrust(redis::Caller& caller) {
   return !caller.blocking() && !caller.backlogged() && caller.ended();
@@ -68,11 +87,10 @@ void AskClocks(replication::Commons& commons) {
 Task<> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime limit) {
   io::Runtime& runtime = commons.services.runtime;
   const Clocks clocks = ClocksToAsk(commons);
-  const auto fresh = [&](const auto& link) { return link->sample().asked > asked_after; };
   Signal answered;
   Scope relays;
   for (const auto& link : clocks) relays.Spawn(Relay(link->renewed(), answered));
-  while (!clocks.empty() && std::ranges::none_of(clocks, fresh) && runtime.Now() < limit &&
+  while (!Heard(clocks, asked_after) && runtime.Now() < limit &&
          commons.links.ExpectsAnotherClock()) {
     Rare<"host: the write of a client that has ended waits for another clock">();
     for (const auto& link : clocks) link->Want(commons.last_beat + 1);

@@ -25,7 +25,7 @@ inline constexpr std::string_view kPassedUnseen = "it was passed while its prima
 void NoteStandstill(const replication::Context& context, redis::Caller& caller);
 
 // On the primary: since when a forwarded write's client may have waited. See Router::Forward.
-[[nodiscard]] Uptime ForwardedSince(const replication::Links& links, Uptime heard, Duration began);
+[[nodiscard]] Uptime ForwardedSince(replication::Context& context, Uptime heard, Duration began);
 
 // Until then its end does not count.
 [[nodiscard]] Uptime YoungUntil(redis::Caller& caller);

@@ -274,7 +274,7 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
     place.emplace(write_order_, forward.id, forward.batch,
-                  ForwardedSince(context_.links, *forward.heard, forward.began));
+                  ForwardedSince(context_, *forward.heard, forward.began));
     fence.emplace(replicas_, call_backs_, *place, channel, *forward.heard,
                   forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);

@@ -3,8 +3,20 @@
 #include "base/checksum.h"
 #include "redis/first_login.h"
 #include "redis/limits.h"
+#include "redis/parser.h"
 
 namespace neap::host {
+namespace {
+
+bool MayBeHalfALogin(std::string_view input) {
+  constexpr std::size_t kUsualLoginBytes = 512;
+  if (input.size() >= kUsualLoginBytes) return false;
+  redis::RequestParser parser;
+  parser.Feed(input);
+  return parser.Next(/*logged_in=*/false) == redis::RequestParser::Status::kIncomplete;
+}
+
+}  // namespace
 
 struct Usher::Arrival final : io::Stream::Receiver {
   Arrival(Usher& owner, std::unique_ptr<io::Stream> accepted)
@@ -14,7 +26,11 @@ struct Usher::Arrival final : io::Stream::Receiver {
     return redis::kMaxRequestBytesBeforeLogin;
   }
   void OnData(std::string_view bytes) override {
-    usher.give_(usher.Choose(bytes), std::move(stream), std::string(bytes));
+    input.append(bytes);
+    // On another shard, its first write might wait for a link to be dialled, and so be late.
+    if (MayBeHalfALogin(input)) return;
+    const std::uint32_t shard = usher.Choose(input);
+    usher.give_(shard, std::move(stream), std::move(input));
     End();
   }
   void OnClosed(const Error& /*why*/) override { End(); }
@@ -22,6 +38,7 @@ struct Usher::Arrival final : io::Stream::Receiver {
 
   Usher& usher;
   std::unique_ptr<io::Stream> stream;
+  std::string input;
   io::Timer patience;
   std::list<Arrival>::iterator place;
 };
