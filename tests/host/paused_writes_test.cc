@@ -327,13 +327,13 @@ TEST_F(ClosedClients, HaveTheirWritesDoneInOrderThoughAnotherHostsClockSteps) {
   }
 }
 
-class ClientsOfShards : public ClosedClients {
+class ClosedClientsOfShards : public ClosedClients {
  protected:
-  ClientsOfShards() : ClosedClients(2) {}
+  ClosedClientsOfShards() : ClosedClients(2) {}
 };
 
 // Bug 29.25.
-TEST_F(ClientsOfShards, UndoNothingIfTheyClosedWhileTheMainLoopAloneWasStuck) {
+TEST_F(ClosedClientsOfShards, UndoNothingAfterTheMainLoopAloneWasStuck) {
   {
     redis::Client client(laptop_.runtime(), laptop_.network(), "host-3:1");
     runtime(kOutsider).Work(700ms);
@@ -344,20 +344,28 @@ TEST_F(ClientsOfShards, UndoNothingIfTheyClosedWhileTheMainLoopAloneWasStuck) {
   ExpectNewerWriteStands();
 }
 
-// Bug 27.62. A login that came in pieces sent its connection to a shard with no link yet.
-TEST_F(ClientsOfShards, HoldUpNobodyBecauseTheirLoginsCameInPieces) {
-  cluster_.machine(kOutsider).network().conditions().latency = {200ms, 200ms};
-  laptop_.network().conditions().split_chance = 1;
-  world_.RunFor(10s);
-  for (int i = 0; i < 8; ++i) {
-    Tenant far(cluster_, laptop_, kOutsider);
-    far.Send({"SET", "k", "theirs"});
-    for (int j = 0; j < 20; ++j, world_.RunFor(40ms)) {
-      const Duration began = world_.elapsed();
-      ASSERT_EQ(later_.Do({"SET", "k", "mine"}), "OK");
-      ASSERT_LT((world_.elapsed() - began) / 1ms, 50);
+// Bug 27.62. A login that came in pieces sent its connection to a shard that had no link to the
+// primary. A write that has to wait for one is late, and so holds its keys.
+TEST(ASlowHostWithShards, HoldsUpNobodyBecauseALoginCameInPieces) {
+  for (const std::uint32_t shards : {2, 3}) {
+    Cluster cluster(4, 1, shards);
+    sim::World& world = cluster.world();
+    sim::Machine& laptop = world.AddMachine("laptop");
+    Tenant near(cluster, laptop, kPrimary);
+    const Tenant earlier(cluster, laptop, kOutsider);
+    cluster.machine(kOutsider).network().conditions().latency = {200ms, 200ms};
+    laptop.network().conditions().split_chance = 1;
+    world.RunFor(10s);
+    for (int i = 0; i < 8; ++i) {
+      Tenant far(cluster, laptop, kOutsider);
+      far.Send({"SET", "k", "theirs"});
+      for (int j = 0; j < 20; ++j, world.RunFor(40ms)) {
+        const Duration began = world.elapsed();
+        ASSERT_EQ(near.Do({"SET", "k", "mine"}), "OK");
+        ASSERT_LT((world.elapsed() - began) / 1ms, 50) << shards << " shards, client " << i;
+      }
+      ASSERT_EQ(far.Receive(), "OK");
     }
-    ASSERT_EQ(far.Receive(), "OK");
   }
 }
 
