@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "replication/dating.h"
 #include "replication/fitness.h"
 #include "replication/replay.h"
 #include "replication/timing.h"
@@ -93,7 +94,8 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
   if (!serving()) membership_.Wake();
   RequestTime time(context_.runtime, *this, confirmations_, request);
   intent.time_check = &time;
-  for (;; request.executed = false) {
+  const Dating dating{context_, store_, followers_, confirmations_, clock_};
+  for (bool dated = !intent.writes || !dating.Archived();; request.executed = false) {
     while (paused_ || !serving() || clock_.Unsettled() ||
            (intent.writes && !store_.record().archiving.stopped_by.empty())) {
       if (!paused_ && serving()) {
@@ -101,6 +103,10 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
       } else {
         co_await readiness_.Wait();
       }
+    }
+    if (!std::exchange(dated, true) && dating.MayLag()) {
+      co_await dating.Await();
+      continue;
     }
     // The heartbeats travel during the lookups and the commit.
     if (context_.reads_by_lease) followers_.Renew(context_.runtime.Now());
@@ -160,6 +166,9 @@ Task<Result<Served>> Primary::Use(std::function<Task<Result<>>(engine::Engine&)>
 
 Task<Result<>> Primary::WhenStarted(std::function<Task<Result<>>(engine::Engine&)> work) {
   while (!started_) co_await readiness_.Wait();
+  // The entry dates a backup, or a snapshot in the archive.
+  const Dating dating{context_, store_, followers_, confirmations_, clock_};
+  if (dating.MayLag()) co_await dating.Await();
   co_await Committed(Log(false, {}));  // A deposed primary gets no further.
   co_return co_await work(engine_);
 }
