@@ -8,7 +8,10 @@
 
 **What lost.** A field in the record, for hosts to count by. A host that only forwards a tenant's requests would have had to learn it with each login.
 
-**What is left.** Without the catalog, `usage` gives a row for each rewind, and says so. A catalog that is rebuilt has forgotten earlier rewinds. After the loss of the site, a database has a new id.
-That is open, and `Rewind.ShouldLeaveOneRowOfUsageAfterARebuildToo` is its expected failure.
+**The second fix.** That left a row for each rewind without the catalog or after a rebuild, and two rows after the loss of the site. So the catalog's notes no longer join rows.
+Before a rewind or a site's restore gives its copy any data, it stores a sheet that names the database which the copy carries on (`host/reports/lineage.h`). Such sheets are copied, repaired and archived as the counts are.
+`db show` still goes by the catalog, and asks the hosts only after a rebuild or for a restored database.
 
-**The test.** `Rewind.KeepsTheTenantsIdAndItsRowOfUsage`.
+A list of earlier ids in the record lost too: a rebuild forgets dropped databases, whose rows must stay joined.
+
+**The tests.** `Rewind.KeepsTheTenantsIdAndItsRowOfUsage` and `LeavesOneRowOfUsageAfterARebuildToo`, and `LostSite.LeavesEachTenantItsIdAndOneRowOfUsage`.

@@ -7,6 +7,7 @@
 #include "admin/barrier.h"
 #include "admin/erasing.h"
 #include "admin/inheritance.h"
+#include "archive/newest.h"
 #include "archive/reader.h"
 #include "archive/window.h"
 
@@ -85,11 +86,17 @@ Task<std::optional<Instant>> NewestStored(Cluster& cluster, const Database& sour
   co_return std::nullopt;
 }
 
-// No later object names the newest, so only the primary can tell that it is missing.
+// The primary can tell that the newest object is missing even if its note has gone too.
 Task<Result<Routes>> FindRoutesKnowing(const archive::Vault& vault, const Database& source,
                                        std::optional<Instant> at, std::optional<Instant> stored) {
   NEAP_CO_LET(Routes routes, co_await FindRoutes(vault, source.id, source.name, at));
-  if (!stored || routes.moment >= *stored || (at && !routes.short_of_it)) co_return routes;
+  if (!stored || routes.moment >= *stored || (at && !routes.short_of_it)) {
+    Result<> whole = co_await CheckNewestIsThere(vault, routes, at);
+    if (!whole && whole.error().kind == ErrorKind::kDamaged)
+      whole.error().message += ". Give that moment instead";
+    NEAP_CO_TRY(whole);
+    co_return routes;
+  }
   co_return Fail(ErrorKind::kDamaged,
                  "'{}' was archived up to {}, but the newest object is missing from {}. What is "
                  "left leads up to {}. Give that moment instead",

@@ -11,8 +11,10 @@
 #include "admin/inheritance.h"
 #include "admin/office_hours.h"
 #include "admin/partitions.h"
+#include "admin/unsaid_expiries.h"
 #include "admin/upgrade.h"
 #include "admin/uploading.h"
+#include "admin/usage.h"
 #include "base/units.h"
 #include "catalog/backups.h"
 #include "catalog/password.h"
@@ -239,7 +241,10 @@ class Restoration {
     if (original_ && !backup_.model) KeepReplicas(cluster_, draft_, *original_);
     if (original_ && original_->dropped && draft_.name == first().name && !backup_.source)
       draft_.id = MakeHeirId(backup_.index, cluster_.runtime().random());
-    NEAP_CO_TRY(co_await AskAboutBackup(cluster_, first().format, original_, draft_, ask_));
+    const Result<AskAboutExpiries> ask = co_await AskOnlyAboutUnsaid(backup_, ask_);
+    if (!ask) NEAP_CO_TRY(co_await CheckFiles(cluster_, backup_));  // Which names the file.
+    NEAP_CO_TRY(ask);
+    NEAP_CO_TRY(co_await AskAboutBackup(cluster_, first().format, original_, draft_, *ask));
     const Instant moment = backup_.index.TimeOfDay();
     catalog::Backup note{draft_.settings.identity.phase_seed, first().name, backup_.place, moment};
     NEAP_CO_TRY(co_await CheckFiles(cluster_, backup_));
@@ -269,6 +274,8 @@ class Restoration {
   }
 
   Task<Result<>> Upload(std::size_t number, DbId id) {
+    if (backup_.model && number == 0)
+      NEAP_CO_TRY(co_await NoteLineage(cluster_, id, *backup_.model));
     const archive::Index& index = backup_.index.partitions[number];
     host::Image image = index.image;
     // Before format 3 a backup noted no clock, so it may have had one that nothing can check.
@@ -277,9 +284,9 @@ class Restoration {
     // Partitions have no password until they all serve.
     if (!backup_.index.partitioning)
       terms.before_serving = [this, id] { return chosen_.Renew(id); };
-    return UploadImage(cluster_, id, std::move(image),
-                       std::bind_front(&archive::Source::Read, backup_.files[number]),
-                       std::move(terms));
+    co_return co_await UploadImage(cluster_, id, std::move(image),
+                                   std::bind_front(&archive::Source::Read, backup_.files[number]),
+                                   std::move(terms));
   }
 
   Task<Result<Created>> CopyOne() {

@@ -188,18 +188,22 @@ Task<Result<std::vector<Database>>> StoreAnswers(Cluster& cluster,
 Task<Result<>> AskAboutBackup(Cluster& cluster, Format format, std::optional<Database> original,
                               Database& draft, AskAboutExpiries ask) {
   std::vector<ExpiryQuestion> questions = QuestionsAbout(draft);
-  // One of format 4 has the answers that it needs, unless 0.4 made it as the upgrade was finished.
-  std::erase_if(questions, [&](const ExpiryQuestion& question) {
-    const bool needed = original && original->settings.RetentionOf(question.family).old_expiries !=
-                                        ExpiryOwner::kUnsaid;
-    return format >= Format::kV4 && !(needed && Unanswered(question));
-  });
-  if (questions.empty()) co_return {};
-  if (format == Format::kV3 && original) {
+  const auto has_answer = [&](const ExpiryQuestion& question) {
+    return original &&
+           original->settings.RetentionOf(question.family).old_expiries != ExpiryOwner::kUnsaid;
+  };
+  if (format >= Format::kV4) std::erase_if(questions, std::not_fn(Unanswered));
+  // No cluster reaches format 6 with a question open. One of format 4 or 5 may have had some, and
+  // only the original's own catalog can tell that it had none.
+  bool may_be_old = format < Format::kV6;
+  if (may_be_old && format >= Format::kV3 && original && !questions.empty()) {
     NEAP_CO_LET(const Provenance provenance,
                 co_await cluster.Persevere([&] { return ReadProvenance(cluster.catalog()); }));
-    if (!provenance.MayBeOld(*original)) co_return {};
+    may_be_old = provenance.MayBeOld(*original);
   }
+  std::erase_if(questions, [&](const ExpiryQuestion& question) {
+    return !may_be_old && (format < Format::kV4 || !has_answer(question));
+  });
   NEAP_CO_TRY(AskAll(ask, questions));
   PutAnswers(questions, draft.settings);
   co_return {};

@@ -7,7 +7,10 @@
 #include "admin/admitter.h"
 #include "admin/inheritance.h"
 #include "admin/upgrade.h"
+#include "admin/usage.h"
 #include "archive/inventory.h"
+#include "archive/newest.h"
+#include "host/reports/lineage.h"
 #include "host/reports/usage_archive.h"
 
 namespace neap::admin {
@@ -86,7 +89,7 @@ Task<Result<Vault>> FindArchive(Cluster& cluster, std::shared_ptr<io::ObjectStor
 // The new site may be smaller than the old.
 Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std::string& name,
                                  const archive::Bearer& found, const std::string& place,
-                                 bool& existed) {
+                                 bool accept_loss, SiteRestored::Database& outcome) {
   NEAP_CO_LET(Database model, found.record);
   model.archiving = {};
   KeepReplicas(cluster, model, model);
@@ -103,10 +106,17 @@ Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std
     NEAP_CO_LET(begun, co_await RestoredMoment(cluster, copy->id, model.id));
     if (!begun || *begun > found.newest + 24h || *begun < model.created - 24h)
       co_return Taken(name);
-    existed = !copy->origin;
-    if (existed) co_return *begun;
+    outcome.existed = !copy->origin;
+    if (outcome.existed) co_return *begun;
   }
   NEAP_CO_LET(archive::Routes routes, co_await FindRoutes(vault, model.id, name, begun));
+  Result<> whole = co_await CheckNewestIsThere(vault, routes, begun);
+  if (!whole && whole.error().kind == ErrorKind::kDamaged) {
+    outcome.caution = whole.error().message;
+    whole.error().message += ". To restore that, add --accept-loss";
+    if (accept_loss) whole = {};
+  }
+  NEAP_CO_TRY(whole);
   const RestoreTarget target{name, {}, std::move(model), place};
   NEAP_CO_LET(const Restored restored,
               co_await RestoreMoment(cluster, vault, std::move(routes), target));
@@ -135,19 +145,14 @@ Task<bool> WasDroppedHere(Cluster& cluster, const std::string& name, const archi
       .has_value();
 }
 
-// The hosts then pass each sheet on to those that should keep it.
-Task<Result<>> RestoreUsage(Cluster& cluster, const Vault& vault) {
-  NEAP_CO_LET(const auto ids, co_await host::ListArchivedSheets(vault));
-  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+// Without the counts, it still brings what gives each tenant its id.
+Task<Result<>> RestoreUsage(Cluster& cluster, const Vault& vault, bool counts) {
+  NEAP_CO_LET(auto ids, co_await host::ListArchivedSheets(vault));
+  std::erase_if(ids, [&](host::SheetId id) { return !counts && id.day != host::kLineageDay; });
   const auto restore = [&](std::size_t i) -> Task<Result<>> {
     cluster.Report(fmt::format("restoring sheet {} of {} of usage", i + 1, ids.size()));
-    NEAP_CO_LET(const host::Sheet sheet, co_await host::ReadArchivedSheet(vault, ids[i]));
-    std::size_t copies = 0;
-    for (std::size_t tried = 0; tried < hosts.size() && copies < host::kSheetCopies; ++tried)
-      copies +=
-          co_await cluster.Call(hosts[(i + tried) % hosts.size()], host::KeepSheet{sheet}) ? 1 : 0;
-    if (copies == 0) co_return NotYet("no host answers");
-    co_return {};
+    NEAP_CO_LET(host::Sheet sheet, co_await host::ReadArchivedSheet(vault, ids[i]));
+    co_return co_await StoreSheet(cluster, std::move(sheet));
   };
   co_return co_await ForEach(ids.size(), kDatabasesAtOnce, restore, AfterFailure::kGoOn);
 }
@@ -180,14 +185,18 @@ Task<Result<SiteRestored>> RestoreSite(Cluster& cluster, archive::OpenStore open
     SiteRestored::Database& one = outcome.databases[name];
     one.moment = Fail(ErrorKind::kNotFound, "the archive has no database named '{}'", name);
     if (found != all.end())
-      one.moment =
-          co_await RestoreOne(cluster, vault, name, found->second, outcome.place, one.existed);
-    if (one.moment && !one.existed) one.caution = Caution(cluster, found->second);
+      one.moment = co_await RestoreOne(cluster, vault, name, found->second, outcome.place,
+                                       request.accept_loss, one);
+    if (!one.moment || one.existed) {
+      one.caution.clear();
+    } else if (const std::string more = Caution(cluster, found->second); !more.empty()) {
+      one.caution += (one.caution.empty() ? "" : "; and ") + more;
+    }
     co_return {};
   };
   NEAP_CO_TRY(co_await ForEach(names.size(), kDatabasesAtOnce, restore));
   std::ranges::sort(outcome.dropped);
-  if (request.names.empty()) outcome.usage = co_await RestoreUsage(cluster, vault);
+  outcome.usage = co_await RestoreUsage(cluster, vault, /*counts=*/request.names.empty());
   co_return outcome;
 }
 

@@ -6,7 +6,9 @@
 
 #include "admin/survey.h"
 #include "admin/upgrade.h"
+#include "base/checksum.h"
 #include "catalog/partitions.h"
+#include "host/reports/lineage.h"
 #include "host/reports/traffic.h"
 
 namespace neap::admin {
@@ -16,6 +18,7 @@ using host::SheetId;
 
 // A sheet comes from the host's disk.
 constexpr Duration kSheetCall = 10s;
+constexpr Duration kLineageCall = 500ms;
 constexpr std::size_t kSheetsAtOnce = 32;
 // A tenant that is spread over many hosts may be the busiest of none.
 constexpr std::uint32_t kSpareTenants = 100;
@@ -46,30 +49,42 @@ Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
     if (!sheet) reason = sheet.error().message;
     if (!sheet && sheet.error().kind == ErrorKind::kUnknown) silent.insert(host);
   }
+  if (latest.day == host::kLineageDay)
+    co_return NotYet("the note of a rewind or a site's restore can't be read: {}", reason);
   co_return NotYet("some of the usage of the day from {} can't be read: {}",
                    FormatTime(Instant{} + std::chrono::days(latest.day)), reason);
 }
 
-// Gives each copy that a rewind has made, finished or not, the row of the database that it began
-// from. A host that only forwards knows no more than the copy's id, so sheets go by that.
-void JoinRewinds(const std::vector<catalog::Database>& records,
-                 std::map<DbId, host::UsageRow>& sums) {
-  std::map<DbId, const catalog::Database*> by_id;
-  for (const catalog::Database& record : records) by_id[record.id] = &record;
-  std::map<DbId, const catalog::Database*> originals;
-  for (const catalog::Database& record : records) {
-    if (catalog::PartitionNumber(record) > 0) continue;
-    const auto& [replaces, replaced_by] =
-        std::tie(record.archiving.replaces, record.archiving.replaced_by);
-    if (replaced_by) originals[*replaced_by] = &record;
-    if (replaces && by_id.contains(*replaces)) originals[record.id] = by_id[*replaces];
+// The database that each copy carries on.
+using Lineage = std::map<DbId, host::UsageRow>;
+
+// Gives each copy, finished or not, the row of the database that it began from.
+void JoinCopies(const Lineage& lineage, std::map<DbId, host::UsageRow>& sums) {
+  for (const auto& [copy, earlier] : lineage) {
+    auto row = sums.extract(copy);
+    if (!row) continue;
+    const host::UsageRow* first = &earlier;
+    for (std::size_t left = lineage.size(); left > 0 && lineage.contains(first->id); --left)
+      first = &lineage.at(first->id);
+    sums.try_emplace(first->id, *first).first->second.usage.Add(row.mapped().usage);
   }
-  for (auto [copy, first] : originals) {
-    while (originals.contains(first->id)) first = originals.at(first->id);
-    if (const auto row = sums.extract(copy))
-      sums.try_emplace(first->id, first->id, first->name)
-          .first->second.usage.Add(row.mapped().usage);
+}
+
+// Each sheet is on three hosts, so it is absent once all but two have said that they lack it.
+Task<Result<std::optional<DbId>>> ReadLineage(Cluster& cluster, DbId copy) {
+  const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  std::size_t silent = 0;
+  for (const Result<host::Sheet>& sheet :
+       co_await cluster.CallAll(hosts, host::ReadSheet{host::LineageOf(copy)}, kLineageCall)) {
+    if (sheet)
+      co_return Decode<host::UsageRow>(sheet->rows).map([](const host::UsageRow& row) {
+        return std::optional(row.id);
+      });
+    silent += sheet.error().kind != ErrorKind::kNotFound ? 1 : 0;
   }
+  if (silent >= std::min(host::kSheetCopies, hosts.size()))
+    co_return NotYet("{} hosts do not answer", silent);
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -127,6 +142,24 @@ std::optional<Duration> Percentile(const Histogram& times, double share) {
   return lower;
 }
 
+Task<Result<>> StoreSheet(Cluster& cluster, host::Sheet sheet) {
+  std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
+  // In the order in which they should keep it.
+  std::ranges::sort(hosts, {},
+                    [&](const NodeName& host) { return Checksum(host) - sheet.id.author; });
+  std::size_t copies = 0;
+  for (std::size_t i = 0; i < hosts.size() && copies < host::kSheetCopies; ++i)
+    copies += co_await cluster.Call(hosts[i], host::KeepSheet{sheet}) ? 1 : 0;
+  if (copies == 0) co_return NotYet("no host answers");
+  co_return {};
+}
+
+Task<Result<>> NoteLineage(Cluster& cluster, DbId copy, const catalog::Database& earlier) {
+  const host::Sheet sheet = host::Sheet::Of(
+      host::LineageOf(copy), Bytes(Encode(host::UsageRow{earlier.id, earlier.name})));
+  co_return co_await cluster.Persevere([&] { return StoreSheet(cluster, sheet); });
+}
+
 Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record) {
   if (catalog::PartitionNumber(record) > 0) {
     NEAP_CO_LET(record, co_await cluster.catalog().Get(catalog::WholeId(record)));
@@ -138,7 +171,16 @@ Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record) {
     if (!earlier || earlier->archiving.replaced_by != record.id) break;
     record = *std::move(earlier);
   }
-  co_return record.id;
+  // The catalog's word will do, unless it has forgotten, or the first came from another site.
+  NEAP_CO_LET(const bool rebuilt, co_await cluster.catalog().WasRebuilt());
+  NEAP_CO_LET(const auto source, co_await cluster.catalog().SourceOf(record.id));
+  DbId id = record.id;
+  if ((!rebuilt && !source) || cluster.runtime().format() < Format::kV6) co_return id;
+  for (std::set<DbId> seen; seen.insert(id).second;) {
+    NEAP_CO_LET(const std::optional<DbId> earlier, co_await ReadLineage(cluster, id));
+    id = earlier.value_or(id);
+  }
+  co_return id;
 }
 
 Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end) {
@@ -150,7 +192,8 @@ Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day e
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (!listings[i]) usage.missing_hosts.push_back(hosts[i]);
     for (const SheetId id : listings[i].value_or(std::vector<SheetId>())) {
-      if (id.day >= first && id.day < end) sheets[id.Unversioned()].emplace(id, hosts[i]);
+      if ((id.day >= first && id.day < end) || id.day == host::kLineageDay)
+        sheets[id.Unversioned()].emplace(id, hosts[i]);
     }
   }
   if (usage.missing_hosts.size() >= std::min(host::kSheetCopies, hosts.size())) {
@@ -159,6 +202,7 @@ Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day e
   }
 
   std::map<DbId, host::UsageRow> sums;
+  Lineage lineage;
   std::set<NodeName> silent;
   auto next = sheets.begin();
   NEAP_CO_TRY(co_await ForEach(sheets.size(), kSheetsAtOnce, [&](std::size_t) -> Task<Result<>> {
@@ -167,16 +211,15 @@ Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day e
       const auto row = decoder.Take<host::UsageRow>();
       if (decoder.failed())
         co_return Fail(ErrorKind::kTooNew, "some usage was recorded by a later version of Neap");
-      sums.try_emplace(row.id, row.id, row.name).first->second.usage.Add(row.usage);
+      if (sheet.id.day == host::kLineageDay) {
+        lineage.emplace(DbId{sheet.id.author}, row);
+      } else {
+        sums.try_emplace(row.id, row.id, row.name).first->second.usage.Add(row.usage);
+      }
     }
     co_return {};
   }));
-  usage.rewinds_joined = cluster.directory_complete();
-  if (usage.rewinds_joined) {
-    NEAP_CO_LET(const auto records,
-                co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
-    JoinRewinds(records, sums);
-  }
+  JoinCopies(lineage, sums);
   for (auto& [id, row] : sums) usage.rows.push_back(std::move(row));
   std::ranges::sort(usage.rows, {}, [](const auto& row) { return std::tie(row.name, row.id); });
   co_return usage;

@@ -25,10 +25,15 @@ Task<Result<Top>> WatchTop(Cluster& cluster, Duration time, std::uint32_t most_d
 struct FleetUsage {
   std::vector<host::UsageRow> rows;  // By name. Dropped databases have theirs too.
   std::vector<NodeName> missing_hosts;
-  bool rewinds_joined = true;  // Without the catalog, each rewind begins another row.
 };
 
-// The id that stands for a database all its life: the one that it had before any rewind.
+// Gives it to three hosts, or to all that answer. They pass it on to those that should keep it.
+Task<Result<>> StoreSheet(Cluster& cluster, host::Sheet sheet);
+// From now on the copy's usage goes in the row of `earlier`, whose place it takes.
+Task<Result<>> NoteLineage(Cluster& cluster, DbId copy, const catalog::Database& earlier);
+
+// The id that stands for a database all its life: the one that it had before any rewind, and at
+// any site that it was restored from.
 Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record);
 
 // Of the days from `first` up to `end`, which is excluded. It fails rather than leave out more than

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/newest.h"
 #include "base/units.h"
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
@@ -157,14 +158,17 @@ void Archivist::ReviewReplicas() {
 
 // The controller would get to it only in its next round.
 Task<> Archivist::NoteEnd(Vault vault, catalog::Database record) {
+  const auto of_newest = [](std::string_view note) {
+    return IsNoteOfNewest(note.substr(0, note.find('.')));
+  };
   io::Patience patience(context_.runtime, 1s, 30s);
   for (; settings_ == vault.settings(); co_await patience.Pause()) {
     const Semaphore::Permit turn = co_await shared_.sweeps.Acquire();
     const Instant now = co_await hooks_.tell_time();
     const Result<Swept> swept =
         co_await Sweep(vault, record.id, TermsOf(vault.settings(), record), now);
-    if (swept && (swept->holding.trouble.empty() || !swept->contents.drop_notes.empty() ||
-                  swept->contents.empty()))
+    if (swept && (swept->holding.trouble.empty() || swept->contents.empty() ||
+                  !std::ranges::all_of(swept->contents.drop_notes, of_newest)))
       co_return;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/newest.h"
 #include "base/codec.h"
 #include "catalog/partition_records.h"
 
@@ -61,6 +62,7 @@ Task<Result<Instant>> Marker::TryUpdate(const Vault& vault, bool always) {
   }));
   mark.record = first_.record();
   NEAP_CO_TRY(co_await vault.PutMark(mark.record.id, name, mark));
+  NEAP_CO_TRY(co_await NoteNewest(vault, mark.record.id, ToString(name)));
   Rare<"archive: partitions were marked">();
   newest_ = std::move(mark);
   moment_ = name.moment;

@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 
+#include "archive/newest.h"
 #include "base/units.h"
 
 namespace neap::archive {
@@ -89,7 +90,8 @@ Contents Parse(const std::vector<io::ObjectStore::Object>& objects) {
              : contents.drafts.push_back({stamp, name, {}, true});
     } else if (stem == ToString(mark)) {
       filled ? contents.marks.push_back(mark) : contents.drafts.push_back({stamp, name});
-    } else if (stem == kDropName || stem == fmt::format("ended-{:x}-{:x}", epoch, index)) {
+    } else if (stem == kDropName || IsNoteOfNewest(stem) ||
+               stem == fmt::format("ended-{:x}-{:x}", epoch, index)) {
       contents.drop_notes.push_back(name);
     } else {
       contents.strangers.push_back(name);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/newest.h"
 #include "archive/salvage_entry.h"
 #include "base/codec.h"
 #include "io/crunch.h"
@@ -74,6 +75,8 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
         [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
     NEAP_CO_TRY(co_await vault.Put(replica_.record().id, ToString(name),
                                    [&] { return OnceConfirmed(contents, name.stamp.floor); }));
+    if (reached == through || breaks)
+      NEAP_CO_TRY(co_await NoteNewest(vault, replica_.record().id, ToString(name)));
     end_ = {name.end, breaks ? kBroken : reached, ToString(name), name.moment};
     ++tally_.segments;
     uplink_.uploaded_bytes += contents.size();

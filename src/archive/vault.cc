@@ -1,6 +1,7 @@
 #include "archive/vault.h"
 
 #include "archive/cipher.h"
+#include "archive/newest.h"
 #include "base/codec.h"
 #include "io/crunch.h"
 #include "io/patience.h"
@@ -147,6 +148,10 @@ Task<Result<Contents>> Vault::ListAt(std::string folder) const {
 
 Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
   const std::string path = fmt::format("{}/{}", FolderOf(db), name);
+  if (IsNoteOfNewest(name)) {
+    NEAP_CO_LET(Bytes note, co_await contents());
+    co_return co_await PutAt(path, std::move(note));
+  }
   co_return co_await Retry([&]() -> Task<Result<>> {
     NEAP_CO_LET(const auto reservation, co_await Store().Reserve(path));
     NEAP_CO_LET(Bytes bytes, co_await contents());

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "archive/chain.h"
+#include "archive/newest.h"
 #include "archive/salvage_entry.h"
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -500,6 +501,7 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
     co_return Bytes(Encode(snapshot));
   };
   NEAP_CO_TRY(co_await vault.Put(holding_.id, ToString(name), encode));
+  NEAP_CO_TRY(co_await NoteNewest(vault, holding_.id, ToString(name)));
   std::move(unless_stored).Cancel();
 
   if (holding_.purged_through < terms_.erase_before) sweep_again_ = began;

@@ -124,7 +124,7 @@ Task<Result<>> Host::Serve() {
   scope_.Spawn(directory_copy_.Keep());
   wardens_.Start();
   usage_.Start(handlers_);
-  scope_.Spawn(ArchiveUsageForEver(runtime_, usage_.sheets(),
+  scope_.Spawn(ArchiveUsageForEver(runtime_, options_.self.name, usage_.sheets(),
                                    [this] { return shards_.main().archivist().OpenVault(); }));
   scope_.Spawn(TellPaceOfRewrites());
   gait_.Start(handlers_);

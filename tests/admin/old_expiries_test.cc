@@ -2,7 +2,6 @@
 #include "admin/old_expiries.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/backup_folder.h"
 #include "admin/migration.h"
@@ -250,7 +249,10 @@ TEST_F(OldExpiries, OneThatWasRestoredBeforeTheUpgradeIsAskedAboutThen) {
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   BackupFolder folder(rig.desk().disk());
   rig.Must(folder.SetOwner(DbId{7}));  // It is another cluster's.
-  rig.Must(RestoreAsBack());
+  rig.Must(RestoreAsBack([](std::vector<ExpiryQuestion>& questions) {
+    questions.clear();  // Version 0.3 did not ask.
+    return Result<>();
+  }));
   EXPECT_THAT(Offline(), HasSubstr("back/default"));
 }
 
@@ -264,15 +266,44 @@ TEST_F(OldExpiries, ABackupThatSpansTheUpgradeIsAskedAbout) {
   EXPECT_TRUE(APushRenews("jobs"));
 }
 
-TEST_F(OldExpiries, OneFromBeforeTheAnswerShouldBeAskedAboutInAnotherClusterToo) {
+// Bug 27.21.
+TEST_F(OldExpiries, OneFromBeforeTheAnswerIsAskedAboutInAnotherClusterToo) {
   MarkUpgraded();
   rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   BackupFolder folder(rig.desk().disk());
   rig.Must(folder.SetOwner(DbId{7}));
-  const std::string refusal = world.Run(RestoreAsBack()) ? "" : "refused";
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, "") << "bug 27.21", "bug 27.21");
-  MakeOld(rig.desk().disk());
   EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+  for (const Format format : {Format::kV3, Format::kV4}) {
+    old_format = format;
+    MakeOld(rig.desk().disk());
+    EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+  }
+  rig.Must(Restore(rig.admin(), "back", rig.desk().disk(), "secret", "a folder",
+                   Say(ExpiryOwner::kFamily)));
+  rig.Use("back");
+  EXPECT_TRUE(APushRenews("jobs"));
+}
+
+TEST_F(OldExpiries, AndIfItsOriginalWasDroppedWithoutAnAnswer) {
+  MarkUpgraded();
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(DropDatabase(rig.admin(), rig.Record().id));
+  Finish();
+  EXPECT_THAT(Refusal(RestoreAsBack()), HasSubstr("back/default"));
+}
+
+TEST_F(OldExpiries, ButNotIfEachOfItsExpiriesSaysWhoseItIs) {
+  EXPECT_EQ(Do({"DEL", "jobs"}), "1");
+  EXPECT_EQ(Do({"RPUSH", "newer", "job"}), "1");
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  BackupFolder folder(rig.desk().disk());
+  rig.Must(folder.SetOwner(DbId{7}));
+  rig.Must(RestoreAsBack());
+}
+
+TEST_F(OldExpiries, NorIfItsOwnClusterBeganAfterVersion02) {
+  rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
+  rig.Must(RestoreAsBack());
 }
 
 TEST_F(OldExpiries, SoIsOneThatVersion04TookForItsOwnFormat) {

@@ -214,11 +214,42 @@ TEST_F(ArchivedLog, WithASegmentMissingOrDamagedNamesItAndCreatesNothing) {
     bucket.objects[name] = Bytes(std::string(100, 'x'));
     EXPECT_THAT(WhyNotRestored(), HasSubstr(name + " is damaged"));
     bucket.objects.erase(name);
-    // Bug 25.15: nothing in the store names the last.
+    // Bug 25.15: no later object names the last.
     EXPECT_THAT(WhyNotRestored(),
                 HasSubstr((name == segments.back() ? "the newest object" : name) + " is missing"));
     bucket.objects = sound;
   }
+}
+
+// Bug 25.15.
+TEST_F(ArchivedLog, OfADroppedDatabaseNamesANewestSegmentThatIsMissing) {
+  const Instant first = Write({"INCR", "k"});
+  Must(admin::ArchivePresent(admin(), kDb));
+  const std::vector<std::string> earlier = Objects("log");
+  Write({"INCR", "k"});
+  Must(admin::DropPartitions(admin(), {Record()}));
+  world().RunFor(1min);
+  for (const std::string& name : Objects("log")) {
+    if (std::ranges::count(earlier, name) == 0) bucket.objects.erase(name);
+  }
+  EXPECT_THAT(WhyNotRestored(), HasSubstr("is missing"));
+  EXPECT_EQ(Ask(first, {"GET", "k"}), "1");
+}
+
+TEST_F(ArchivedLog, NorIsASnapshotThatEndedAGapMissedInSilence) {
+  Write({"INCR", "k"});
+  Must(admin::ChangeDatabase(admin(), "acme", {.archived = false}));
+  world().RunFor(5s);
+  const std::vector<std::string> earlier = Objects("snapshot");
+  Write({"INCR", "k"});
+  Must(admin::PurgeDatabase(admin(), "acme", true));
+  Must(admin::ChangeDatabase(admin(), "acme", {.archived = true}));
+  world().RunFor(1min);
+  Must(admin::DropPartitions(admin(), {Record()}));
+  for (const std::string& name : Objects("snapshot")) {
+    if (std::ranges::count(earlier, name) == 0) bucket.objects.erase(name);
+  }
+  EXPECT_THAT(WhyNotRestored(), HasSubstr("is missing"));
 }
 
 TEST_F(ArchivedLog, IsNotPassedOffForALaterTime) {

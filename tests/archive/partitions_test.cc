@@ -97,6 +97,8 @@ TEST_F(ArchivedPartitions, AreErasedOnRequest) {
   Must(admin::DropPartitions(admin(), purge.Records()));
   Must(admin::EraseDroppedFromArchive(admin(), "big"));
   world().RunFor(3min);
+  const auto is_sheet = [](auto& one) { return one.first.find("/usage/") != std::string::npos; };
+  std::erase_if(bucket.objects, is_sheet);
   EXPECT_EQ(bucket.objects.size(), Objects().size() + 1);
 }
 
@@ -240,6 +242,8 @@ TEST(ArchivedSplit, IsNeverRestoredInPart) {
   EXPECT_THAT(rig.WhyNotRestored(began + 10s), HasSubstr("no mark"));
   EXPECT_THAT(rig.WhyNotRestored(), HasSubstr("the newest object is missing"));
   rig.Must(admin::SetArchive(rig.admin(), {.off = true}));  // So no primary knows better.
+  EXPECT_THAT(rig.WhyNotRestored(), HasSubstr("is missing"));
+  std::erase_if(rig.bucket.objects, [](auto& one) { return one.first.ends_with("/newest-mark"); });
   rig.ExpectRestores(std::nullopt, "first");
 }
 

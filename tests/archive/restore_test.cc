@@ -84,6 +84,9 @@ TEST_F(Archive, ADamagedOrMissingObjectIsNamedAndCreatesNothing) {
   world().RunFor(3min);
   const auto sound = bucket.objects;
   for (const auto& [name, bytes] : sound) {
+    // These hold nothing of the database.
+    if (name.find("/usage/") != std::string::npos || name.find("/newest-") != std::string::npos)
+      continue;
     bucket.objects.erase(name);
     EXPECT_THAT(WhyNotRestored(),
                 HasSubstr(name.find("snapshot") != std::string::npos ? "no snapshot" : name));
@@ -95,6 +98,17 @@ TEST_F(Archive, ADamagedOrMissingObjectIsNamedAndCreatesNothing) {
     EXPECT_THAT(WhyNotRestored(), HasSubstr(name + " is damaged"));
     bucket.objects = sound;
   }
+}
+
+TEST_F(Archive, ANoteOfTheNewestObjectMayBeDamagedOrMissing) {
+  ASSERT_TRUE(TurnOn());
+  RewriteSeldom();
+  FillAndArchive("first");
+  const std::vector<std::string> notes = Objects("newest-");
+  ASSERT_EQ(notes.size(), 2);
+  bucket.objects.erase(notes.front());
+  bucket.objects[notes.back()] = Bytes(std::string(100, 'x'));
+  ExpectRestores(std::nullopt, "first");
 }
 
 TEST_F(Archive, AnObjectThatGoesDuringARestoreLeavesNoDatabase) {

@@ -1,5 +1,4 @@
 // Rewinds, and the restore of a lost site.
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -281,7 +280,7 @@ TEST_F(Rewind, KeepsTheTenantsIdAndItsRowOfUsage) {
   EXPECT_EQ(rows().size(), 2);
 }
 
-TEST_F(Rewind, ShouldLeaveOneRowOfUsageAfterARebuildToo) {
+TEST_F(Rewind, LeavesOneRowOfUsageAfterARebuildToo) {
   for (int i = 0; i < 2; ++i) {
     Must(To(first));
     Do(4, {"GET", "key-0"});
@@ -291,9 +290,11 @@ TEST_F(Rewind, ShouldLeaveOneRowOfUsageAfterARebuildToo) {
   world().RunFor(5s);
   Reconnect();
   Must(admin::RebuildCatalog(admin(), false));
-  const std::size_t rows = Must(admin::SumUsage(admin(), 0, UINT64_MAX)).rows.size();
-  ASSERT_GT(rows, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, 1) << "bug 25.23", "bug 25.23");
+  const std::vector<host::UsageRow> rows = Must(admin::SumUsage(admin(), 0, UINT64_MAX)).rows;
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(rows.front().id, kDb);
+  EXPECT_EQ(rows.front().name, "acme");
+  EXPECT_EQ(Must(admin::TenantId(admin(), Show("acme").record)), kDb);
 }
 
 // Bug 25.19.
@@ -561,7 +562,7 @@ TEST_F(LostSite, NeedsNoLabel) {
 }
 
 // Bug 25.25.
-TEST_F(LostSite, ShouldBringBackTheUsageOfItsLastHour) {
+TEST_F(LostSite, BringsBackTheUsageOfItsLastHour) {
   std::uint64_t requests = 0;
   After([&](Rig& lost, Instant) {
     requests = lost.Must(admin::SumUsage(lost.admin(), 0, UINT64_MAX)).rows.at(0).usage.requests;
@@ -571,10 +572,46 @@ TEST_F(LostSite, ShouldBringBackTheUsageOfItsLastHour) {
   std::uint64_t restored = 0;
   for (const host::UsageRow& row : rig->Must(admin::SumUsage(rig->admin(), 0, UINT64_MAX)).rows)
     restored += row.usage.requests;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restored, requests) << "bug 25.25", "bug 25.25");
+  EXPECT_EQ(restored, requests);
 }
 
-TEST_F(LostSite, ShouldSayThatItsNewestSegmentIsMissing) {
+TEST_F(LostSite, AndThatFromAFailureOfTheStoreButNoEarlierVersionOfIt) {
+  std::uint64_t requests = 0;
+  After([&](Rig& lost, Instant) {
+    for (int i = 0; i < 6; ++i, lost.world().RunFor(30s)) {
+      lost.bucket.down = i >= 3;
+      lost.Do(3, {"GET", "key-0"});
+    }
+    requests = lost.Must(admin::SumUsage(lost.admin(), 0, UINT64_MAX)).rows.at(0).usage.requests;
+    lost.bucket.down = false;
+    lost.world().RunFor(5 * Rig::kEvery);
+  });
+  const auto is_sheet = [](auto& one) { return one.first.find("/usage/") != std::string::npos; };
+  EXPECT_LE(std::ranges::count_if(objects, is_sheet), Rig::kHosts);
+  ASSERT_TRUE(Restore());
+  EXPECT_EQ(rig->Must(admin::SumUsage(rig->admin(), 0, UINT64_MAX)).rows.at(0).usage.requests,
+            requests);
+}
+
+// Bug 25.23.
+TEST_F(LostSite, LeavesEachTenantItsIdAndOneRowOfUsage) {
+  After([](Rig& lost, Instant first) {
+    lost.Must(admin::Rewind(lost.admin(), lost.StoresOf(lost.desk()), "acme", first,
+                            [](std::string_view) { return Result<>(); }));
+    lost.Do(4, {"GET", "key-0"});
+    lost.world().RunFor(30s);
+  });
+  ASSERT_TRUE(Restore({"acme"}));
+  EXPECT_EQ(rig->Must(admin::TenantId(rig->admin(), rig->Show("acme").record)), Rig::kDb);
+  ASSERT_TRUE(Restore()->usage);
+  rig->ExpectFilled(3, Rig::kKeys, "first");
+  const auto rows = rig->Must(admin::SumUsage(rig->admin(), 0, UINT64_MAX)).rows;
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(rows.front().id, Rig::kDb);
+}
+
+// Bug 25.15.
+TEST_F(LostSite, SaysThatItsNewestSegmentIsMissing) {
   After([](Rig& lost, Instant) {
     lost.RewriteSeldom();
     lost.world().RunFor(10 * Rig::kEvery);
@@ -586,8 +623,33 @@ TEST_F(LostSite, ShouldSayThatItsNewestSegmentIsMissing) {
       if (std::ranges::count(earlier, name) == 0) lost.bucket.objects.erase(name);
     }
   });
-  const std::string why = WhyNotRestored("acme");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(why, HasSubstr("is missing")) << "bug 25.15", "bug 25.15");
+  EXPECT_THAT(WhyNotRestored("acme"), HasSubstr("is missing"));
+
+  const admin::SiteRestored site = rig->Must(
+      admin::RestoreSite(rig->admin(), rig->StoresOf(rig->desk()),
+                         {.store = {"s3://bucket"}, .key = Rig::kKey, .accept_loss = true}));
+  EXPECT_THAT(site.databases.at("acme").caution, HasSubstr("is missing"));
+  rig->ExpectFilled(3, Rig::kKeys, "first");
+}
+
+TEST_F(LostSite, OrItsNewestMark) {
+  After([](Rig& lost, Instant) {
+    std::vector<admin::Created> created;
+    lost.Must(admin::CreateDatabases(
+        lost.admin(), {.names = {"big"}, .password = "secret", .partitions = 2}, created));
+    lost.world().RunFor(10 * Rig::kEvery);
+    const auto earlier = lost.bucket.objects;
+    lost.Use("big");
+    ASSERT_EQ(lost.Do(3, {"SET", "newest", "1"}), "OK");
+    lost.world().RunFor(3 * Rig::kEvery);
+    ASSERT_GT(std::erase_if(lost.bucket.objects,
+                            [&](auto& one) {
+                              return one.first.find("/marks/") != std::string::npos &&
+                                     !earlier.contains(one.first);
+                            }),
+              0);
+  });
+  EXPECT_THAT(WhyNotRestored("big"), HasSubstr("is missing"));
 }
 
 TEST_F(LostSite, BringsBackItsUsage) {

@@ -220,7 +220,8 @@ def test_a_receipt_names_the_archive_until_the_value_has_left_it(cluster, tmp_pa
     cluster.run("db", "drop", "acme", "--yes")
     assert cluster.json("purges")[0]["elsewhere"]["archived"][0]["until"] > time.time() + 6 * 86400
     assert "elsewhere" not in cluster.neap("db", "drop", "acme", "--archive")
-    assert not list(folder.glob("*/*/*")) and cluster.json("purges") == []
+    assert {path.parent.name for path in folder.glob("*/*/*")} <= {"usage"}
+    assert cluster.json("purges") == []
 
 
 def test_a_destroyed_backup_counts_as_gone_on_the_operators_word(cluster, tmp_path):

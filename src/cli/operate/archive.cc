@@ -37,6 +37,7 @@ struct SetOptions : OperatingOptions {
 struct RestoreOptions : OperatingOptions {
   std::vector<std::string> names;
   bool all = false;
+  bool accept_loss = false;
   std::string from;
   std::string endpoint;
   std::string key_file;
@@ -215,7 +216,7 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
 
 Task<Result<Outcome>> Restore(admin::Cluster& cluster, const RestoreOptions& options) {
   NEAP_CO_TRY(co_await admin::CheckSettingsNotLost(cluster));
-  admin::SiteRestore request{.names = options.names};
+  admin::SiteRestore request{.names = options.names, .accept_loss = options.accept_loss};
   NEAP_CO_LET(request.store,
               (IsBucket(options.from) ? InBucket : InFolder)(options.from, options.endpoint));
   NEAP_CO_LET(request.key, ReadKey(options.key_file));
@@ -303,6 +304,8 @@ void AddArchiveCommands(CLI::App& neap) {
   AddPath(restore, "--key-file", site.key_file, "The archive's key")->type_name("FILE")->required();
   restore.add_option("--id", site.id, "Which archive, if the key opens several there")
       ->type_name("ID");
+  restore.add_flag("--accept-loss", site.accept_loss,
+                   "If a database's newest object is missing, restore the moment that is left");
   AddTimeoutFlag(restore, site);
 }
 

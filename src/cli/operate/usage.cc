@@ -86,8 +86,6 @@ Task<Result<Outcome>> Usage(admin::Cluster& cluster, const UsageOptions& options
     fmt::print(stderr, "The last minute on {} may be missing: no answer.\n",
                Join(usage.missing_hosts));
   }
-  if (!usage.rewinds_joined)
-    fmt::print(stderr, "The catalog does not answer, so each rewind of a database begins a row.\n");
   if (options.json) {
     co_return Outcome{{{"since", DateOf(first)},
                        {"until", options.until ? Json(DateOf(end)) : Json()},

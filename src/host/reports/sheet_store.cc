@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "files/common.h"
+#include "host/reports/lineage.h"
 
 namespace neap::host {
 namespace {
@@ -74,7 +75,7 @@ Task<Result<>> SheetStore::Open() {
 void SheetStore::ForgetOldDays() {
   std::set<Day> days;
   for (const auto& [id, held] : held_) days.insert(id.day);
-  while (days.size() > kKeptDays) days.erase(days.begin());
+  while (days.size() - days.count(kLineageDay) > kKeptDays) days.erase(days.begin());
   while (!held_.empty() && !days.contains(held_.begin()->first.day))
     outdated_.push_back(held_.extract(held_.begin()).mapped().id);
 }

@@ -7,15 +7,17 @@
 
 namespace neap::host {
 
-// Stored bytes are counted even while all tenants are idle, so it is not the archive's `every`.
+// Stored bytes are counted even while all tenants are idle, and then the store is left in peace.
 inline constexpr Duration kUsageArchivedEvery = 1h;
 
-// Uploads each sheet of which this host has a later version, whichever host counted it.
-Task<> ArchiveUsageForEver(io::Runtime& runtime, SheetStore& sheets,
+// Uploads this host's own sheet within the archive's `every` of anything that a tenant has done.
+// Once an hour it uploads each of which it has a later version, whichever host counted it.
+Task<> ArchiveUsageForEver(io::Runtime& runtime, NodeName self, SheetStore& sheets,
                            std::function<Result<archive::Vault>()> open);
 
 // The latest version of each.
 Task<Result<std::vector<SheetId>>> ListArchivedSheets(const archive::Vault& vault);
+// That version, or a later one.
 Task<Result<Sheet>> ReadArchivedSheet(const archive::Vault& vault, SheetId id);
 
 }  // namespace neap::host
