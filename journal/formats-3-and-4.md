@@ -19,7 +19,7 @@ A wrong guess was that, without the mark, a cluster whose databases had all been
 A cluster that runs 0.5 at format 3 or 4 needs no outage: 0.5's own `--finish` takes it to 5.
 
 **What it costs.** After a migration with a lost catalog, the questions about [old expiries](bugs/2.4-family-ttl-from-the-last-write.md) come at format 5. There `family` must name each family, as for those that 0.4 passed over.
-A backup that is made between that migration and `--finish` is asked about only in its own cluster: [27.21](bugs/27.21-a-backup-from-before-the-answer.md).
+A backup that is made between that migration and `--finish` was at first asked about only in its own cluster: [27.21](bugs/27.21-a-backup-from-before-the-answer.md).
 
 ## What went, and what stayed
 

@@ -84,6 +84,10 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 | The simulated network | A write to a closed peer brings a reset though input is unread, as in Linux. After the second reading it takes the link's delay | As strict |
 | `SlowBackup.ShouldGetNothingFromTheHosts...` (expected failure of 4.5) | `GetsPurgedValuesThatTheHostsHoldOnlySealed` | It asserts [a limit](limits-with-no-fix.md), and is no fix |
 | `AFolderThatIsTooNew...`, `test_upgrade.py`, `test_migration.py` | Format 7 is too new, and 0.5 is an old release | As strict |
+| `Archive.ADamagedOrMissingObjectIsNamedAndCreatesNothing` | It skips the notes of the newest objects (25.15) and sheets of usage (25.25), which it had never met. `ANoteOfTheNewestObjectMayBeDamagedOrMissing` covers the notes | As strict |
+| `ArchivedPartitions.AreErasedOnRequest`, `test_a_receipt_names_the_archive_until_the_value_has_left_it` | Sheets of usage may stay, since they are now uploaded within the test's time | As strict |
+| `ArchivedSplit.IsNeverRestoredInPart` | It expects a refusal with no primary too, and removes the note before its last restore | Stricter |
+| `OldExpiries.OneThatWasRestoredBeforeTheUpgradeIsAskedAboutThen` | Its restore poses as 0.3's, which did not ask. Today's does (27.21) | As strict |
 | Every end-to-end test | Nodes see a disk that is at least half empty, whatever else is on it | No assertion changed |
 
 ## What is less

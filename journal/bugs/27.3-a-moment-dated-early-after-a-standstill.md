@@ -20,4 +20,4 @@ An operator's work on the engine waits likewise, archived or not, which gives a 
 
 **Cost.** After all hosts stood still, writes to archived databases wait about 2 s. While the primary's clock is fast and not yet corrected for, each takes one more round trip. Otherwise a write reads the wall clock once more.
 
-**Tests.** `ArchiveAfterAStandstill`, in `tests/archive/standstill_test.cc`.
+**Tests.** `ArchiveAfterAStandstill`, in `tests/archive/standstill_test.cc`. Four of its five fail without the fix, and the fifth guards its cost.
