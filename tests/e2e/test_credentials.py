@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, neap, refusal, split_address
-from test_serve import MACHINES, all_ready, init, serving
+from test_serve import MACHINES, all_ready, all_up, init, serving
 from tools.local_cluster import wait_until
 
 TOOK_UP = "took up its new credentials"
@@ -34,7 +34,7 @@ class Deployment:
         self.nodes = {}
         for name in self.configs:
             self.start(name)
-        wait_until(lambda: all_ready(self.cluster))
+        wait_until(lambda: all_up(self.cluster))
 
     def start(self, name, *flags, **options):
         log = self.running.enter_context(self.configs[name].with_suffix(".log").open("a"))

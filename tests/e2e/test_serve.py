@@ -35,6 +35,11 @@ def all_ready(cluster):
         return all(cluster.get(host, "/ready") for host in cluster.names("host"))
 
 
+def all_up(cluster):
+    """Hosts are ready as soon as etcd has a quorum, which is before its last member is up."""
+    return all_ready(cluster) and all(member["up"] for member in cluster.json("status")["etcd"])
+
+
 def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):
     init(tmp_path, port)
     cluster = Cluster(tmp_path)
