@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import NEAP, Cluster, neap, refusal, split_address
-from test_serve import MACHINES, all_ready, init, serving
+from test_serve import MACHINES, all_ready, all_up, init, serving
 from tools.local_cluster import wait_until
 
 MEMBERS = ["etcd-0", "etcd-1", "etcd-2"]
@@ -255,6 +255,27 @@ def test_four_of_five_start_though_the_longest_log_is_of_one_that_keeps_exiting(
     cluster.run("db", "set", "acme", "--interval", "1h")
 
 
+# Stands before etcd, and takes until a second member has begun to open its data.
+SLOW_TO_OPEN = """#!/bin/sh
+if [ "$1" != --version ]; then
+  touch {folder}/$$
+  while [ "$(ls {folder} | wc -l)" -lt 2 ]; do sleep 0.1; done
+fi
+exec {etcd} "$@"
+"""
+
+
+def test_members_open_their_data_side_by_side_after_a_power_loss(cluster, serve, tmp_path):
+    """Bug 27.30."""
+    (opening := tmp_path / "opening").mkdir()
+    (tmp_path / "etcd").write_text(SLOW_TO_OPEN.format(folder=opening, etcd=shutil.which("etcd")))
+    (tmp_path / "etcd").chmod(0o700)
+    cluster.kill(*MEMBERS)
+    for member in MEMBERS:
+        serve(member, env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+    wait_until(lambda: members_up(cluster) == 3)
+
+
 def ask_member(cluster, member, path, body=b"{}"):
     keys = cluster.dir / "credentials"
     context = ssl.create_default_context(cafile=keys / "ca.pem")
@@ -425,7 +446,7 @@ def test_most_members_are_given_other_machines(tmp_path, port):
 
     with contextlib.ExitStack() as running:
         start_all(running)
-        wait_until(lambda: all_ready(cluster))
+        wait_until(lambda: all_up(cluster))
         cluster.create("acme").set("kept", "yes")
         assert "has a majority" in refusal(*replace, "etcd-1", "--to", "127.0.0.4")
     neap(*replace, "etcd-1", "--to", "127.0.0.4")
@@ -446,7 +467,7 @@ def test_a_member_is_given_another_machine(tmp_path, port):
     with contextlib.ExitStack() as running:
         nodes = {config.stem: running.enter_context(serving(config))
                  for config in tmp_path.glob("machines/*/*.toml")}
-        wait_until(lambda: all_ready(cluster))
+        wait_until(lambda: all_up(cluster))
         tenant = cluster.create("acme")
         nodes["etcd-1"].kill()
         assert "no member named 'host-0'" in refusal(*replace, "host-0", "--to", "127.0.0.4")

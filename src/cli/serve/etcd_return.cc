@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "cli/serve/etcd_roll_call.h"
 #include "cli/serve/etcd_start_rule.h"
@@ -19,6 +20,8 @@ using State = Standing::State;
 constexpr Duration kStepDownLimit = 2500ms;
 // How long it goes on asking for members that it could start without.
 constexpr Duration kStragglerWait = 3s;
+// Others may never decide to start, if they have no data.
+constexpr Duration kCompanyWait = 3s;
 
 class Returning {
  public:
@@ -99,9 +102,26 @@ class Returning {
       if (has_turn() && !could_start) could_start = asked;
       if (had_turn && has_turn() &&
           (turn_ == Turn::kStart || runtime_.Now() - *could_start >= kStragglerWait)) {
+        co_await AwaitCompany(answers);
         co_return Verdict{};
       }
       if (had_turn || !has_turn()) co_await io::Sleep(runtime_, kMemberAskPause);
+    }
+  }
+
+  // etcd answers nobody while it opens its data, and the next member could not start without an
+  // answer. So this one stays until enough for a quorum have put their last questions.
+  Task<> AwaitCompany(std::map<Address, MemberAnswer> answers) {
+    const auto undecided = [](const MemberAnswer& answer) {
+      return answer.heard && !answer.roster && !answer.starting;
+    };
+    const auto spare = static_cast<std::ptrdiff_t>((peers_.size() - 1) / 2);
+    for (const Uptime limit = runtime_.Now() + kCompanyWait;; answers = co_await roll_call_.Ask()) {
+      co_await io::Sleep(runtime_, kMemberAskPause);
+      if (std::ranges::count_if(std::views::values(answers), undecided) <= spare ||
+          runtime_.Now() >= limit) {
+        co_return;
+      }
     }
   }
 
