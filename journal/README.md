@@ -142,6 +142,8 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 21.x to 24.x | found while those were being fixed |
 | 25.x | found in 0.5, and in the work that it had left out |
 | 26.x, 27.x | found while those were being fixed, and in the merged work |
+| 28.x | found in [work that was lost](work-that-was-lost.md). Those that were found again are among the next |
+| 29.x | found in the last checks of 0.6 |
 
 ## Checking
 
@@ -179,6 +181,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Room for a crowd](room-for-a-crowd.md) | Try one formula for how early a wave goes | A third less lateness, but 2.5% of waste in one test, so it is a patch |
 | [What the journal had admitted](admitted-bugs.md) | Read each argument again, as one who doubts it | Three fixes |
 | [An audit of 0.4](audit-of-0.4.md) | A verdict for each of 145 promises | What "held" leaves out |
+| [Work that was lost](work-that-was-lost.md) | Shards by default, encryption and eviction never passed CI | Their figures, and what a second try should know |
 | [The baseline](baseline.md) | One fixed workload, at one commit | Something to measure later versions against |
 | [Merging the growth work](merging-the-growth-work.md) | One merge, in which 0.5's mechanism wins and all that is new is format 6 | What is done, what was dropped, and what is left |
 | [The audit of the merge](audit-of-the-merge.md) | Audit splits and the archive under faults, and trace each finding | Every run, and a report that went by one partition |
