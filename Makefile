@@ -97,6 +97,7 @@ test-optimized: test-programs optimized
 
 soak: test-programs
 	$(BUILD)/torture --seeds $(SEEDS) --jobs $(JOBS)
+	NEAP=$(BUILD)/neap $(PYTHON) -m pytest tests/known_issues -m under_load
 	$(MAKE) tidy SINCE=
 	$(MAKE) test-optimized
 	$(MAKE) test-processes PRESET=asan MARKS='not release_only and not sanitized_in_ci'
@@ -106,7 +107,7 @@ soak: test-programs
 known-issues: neap
 	@$(NEED) test
 	@packaging/build-release build/release
-	NEAP=$(BUILD)/neap $(PYTHON) -m pytest -n $$(( 2 * $(CLUSTERS) )) tests/known_issues
+	NEAP=$(BUILD)/neap $(PYTHON) -m pytest -n $$(( 2 * $(CLUSTERS) )) tests/known_issues -m 'not under_load'
 
 faults: configure
 	@$(NEED) test

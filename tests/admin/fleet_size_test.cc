@@ -1,5 +1,6 @@
 // Costs that must not grow faster than the fleet. Set NEAP_FLEET_HOSTS to try another size.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cstdlib>
 
@@ -132,6 +133,26 @@ TEST_F(FleetSize, ACommandAsksOneLookoutAboutASlowHost) {
     EXPECT_TRUE(world.Run(session.Call("host-10", host::DescribeHost{})));
   });
   EXPECT_EQ(desk.network().dials(), 2);
+}
+
+TEST_F(FleetSize, CreatingManyDatabasesShouldNotDialEveryHost) {
+  CreateRequest request;
+  while (request.names.size() < hosts)
+    request.names.push_back(fmt::format("new-{}", request.names.size()));
+  Time([&](Cluster& session) {
+    std::vector<Created> created;
+    EXPECT_TRUE(world.Run(CreateDatabases(session, request, created)));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(desk.network().dials(), hosts / 2) << "bug 16.170",
+                          "bug 16.170");
+}
+
+TEST_F(FleetSize, NorShouldTheController) {
+  const std::uint64_t before = fleet.machine(7).network().dials();
+  MakeController(7);
+  world.RunFor(10s);
+  const std::uint64_t dials = fleet.machine(7).network().dials() - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dials, hosts / 2) << "bug 16.172", "bug 16.172");
 }
 
 }  // namespace

@@ -208,5 +208,29 @@ TEST(ReturningWaiters, NobodyWaitsAtSuchAPrimaryIfNobodyWasBlocked) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(took, 100ms) << "bug 22.170", "bug 22.170");
 }
 
+// Over all the moments at which the reader's host may stop hearing the primary, which then dies.
+int ReadersGivenALaterEntry(Format format) {
+  int readers = 0;
+  for (Duration delay = 0ms; delay < 40ms; delay += 2ms) {
+    Story story(format);
+    Tenant& reader = story.Connect(3);
+    reader.Send({"XREAD", "BLOCK", "5000", "STREAMS", "s", "$"});
+    story.world.RunFor(200ms);
+    for (const char* id : {"1-1", "2-1"}) story.client.Send({"XADD", "s", id, "f", "v"});
+    story.world.RunFor(delay);
+    story.cluster.machine(0).network().Cut(story.cluster.machine(3).network());
+    story.world.RunFor(30ms);
+    story.cluster.machine(0).LosePower();
+    if (reader.Receive() != "[[s [[1-1 [f v]]]]]") ++readers;
+  }
+  return readers;
+}
+
+TEST(ReturningWaiters, AReaderWhoseReplyWasLostIsGivenTheSameAgain) {
+  EXPECT_EQ(ReadersGivenALaterEntry(Format::kV6), 0);
+  const int readers = ReadersGivenALaterEntry(Format::kV5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(readers, 0) << "bug 26.140", "bug 26.140");
+}
+
 }  // namespace
 }  // namespace neap::host

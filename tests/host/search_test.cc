@@ -1,5 +1,6 @@
 // First logins while the catalog and the controller are both away.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replication/timing.h"
 #include "tests/host/cluster.h"
@@ -99,6 +100,16 @@ TEST_F(InAFleetOf1500, NobodySearchesWhileTheCatalogIsOnlySlow) {
   for (const std::size_t host : others) dialled += Dialled(host);
   RecordProperty("dialled", std::to_string(dialled));
   EXPECT_LT(dialled, 2 * others.size());
+}
+
+// Until a host has had a late answer, it can't tell such a catalog from one that is lost.
+TEST_F(InAFleetOf1500, NorShouldAnybodyWhileItTakesTwoSeconds) {
+  LoseCatalogAndController();
+  world.consensus().SetDown(false);
+  const std::size_t host = hosts - 1;
+  cluster.machine(host).consensus().conditions().latency = {1s, 1s};
+  ExpectLogins({host}, replication::kRequestLimit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Dialled(host), 3U) << "bug 27.32", "bug 27.32");
 }
 
 class InASmallCluster : public WithoutCatalog {

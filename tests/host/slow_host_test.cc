@@ -1,5 +1,6 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -446,6 +447,20 @@ TEST_F(SlowHostTest, NorIsOneThatWasAlwaysFarAway) {
   WriteFor(1min);
   EXPECT_FALSE(any_stepped_aside);
   EXPECT_EQ(cluster.InSync().size(), 3);
+}
+
+// In a large fleet a tenth of the hosts are then aside at any time, and not always the same ones.
+TEST_F(SlowHostTest, OneThatIsSlowNowAndThenShouldNotLeaveItsDatabasesShortForLonger) {
+  WriteFor(10s);
+  int seconds_short = 0;
+  for (int second = 0; second < 120; ++second) {
+    if (second % 20 == 0) SlowNetwork(2);
+    if (second % 20 == 5) cluster.machine(2).network().conditions() = {};
+    WriteFor(1s);
+    if (cluster.InSync().size() < 3) ++seconds_short;
+  }
+  RecordProperty("seconds_short", seconds_short);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seconds_short, 60) << "bug 27.31", "bug 27.31");
 }
 
 }  // namespace

@@ -1,9 +1,10 @@
 """What is only slow. Each is judged by the hosts' CPU time, or by a count, where it can be."""
 
+import os
 import time
 
 import resp
-from cluster import background, cpu_seconds
+from cluster import background, cpu_seconds, parallel
 from open_bugs import open_bug
 from rig import Rig, given, within
 
@@ -94,3 +95,15 @@ def test_two_busy_tenants_do_not_stay_on_one_host():
 
         with background(write):
             assert within(15, lambda: len({c.show(db)["primary"] for db in busy}) == 2)
+
+
+@open_bug("16.171", every_time=False)
+def test_a_host_ends_the_threads_that_it_no_longer_needs():
+    with Rig(interval="7d") as c:
+        def threads():
+            return len(os.listdir(f"/proc/{c.node('host-0')['pid']}/task"))
+
+        idle, names = threads(), [f"t{number}" for number in range(40)]
+        c.create(*names)
+        parallel(lambda db: (c.fill(db, 100), c.flush(db)), names, threads=20)
+        assert within(10, lambda: threads() <= idle + 4), f"{threads()} threads, from {idle}"
