@@ -918,7 +918,7 @@ Since 1483aea, `docs/promises.md` has lost no promise, and two excuses: for a re
 - A cluster client needs a current map. The saved list has no partitions.
 - One machine [can't detect](bugs/12.64-a-fast-clock-that-stood-still.md) a fast clock that then stands still (P3). The saved list's faults leave out clocks that stand still.
 
-The [six older limits](#promises-that-had-fallen-below-the-list) are still below the saved wording. So are the [open bugs](../README.md#known-issues) that break B4, B7, B10, S1 and S9.
+The [six older limits](#promises-that-had-fallen-below-the-list) are still below the saved wording. So are the [open bugs](../docs/known-issues.md) that break B4, B7, B10, S1 and S9.
 Two more were found by others meanwhile, and no trial reaches them: 17.120 breaks S12 and T5, and 17.101 breaks S10 and P14.
 
 ### Tests that shrank since c50e703

@@ -4,7 +4,7 @@ The [changelog](../CHANGELOG.md) has only what users must do or will notice. Thi
 
 ## 0.3
 
-Released as commit c50e703, with format 3. It only fixes bugs. [Known issues](../README.md#known-issues) lists those that are left, and [the journal](README.md#bugs) has the cause and cost of each fix.
+Released as commit c50e703, with format 3. It only fixes bugs. [Known issues](../docs/known-issues.md) lists those that are left, and [the journal](README.md#bugs) has the cause and cost of each fix.
 `GET` and `SET` are [as fast as before](cost-of-the-fixes.md), within the noise, and a small script is 8 to 16% slower.
 
 **To upgrade** from 0.1 or 0.2, restart each node on the new version, and then run `neap upgrade --finish`. Until then any node can go back, and

@@ -105,7 +105,7 @@ The second reader was a model that had written none of this. It compared each te
 | found after the merge, and fixed | 27.1, 27.10, [27.100 to 27.102](audit-of-the-merge.md), [27.120 to 27.127](checks-of-the-merged-work.md), [27.80 to 27.82](bugs/27.80-a-flood-from-slot-to-slot.md), [27.83](bugs/27.125-a-restore-across-a-salvage.md#2783-two-ways-round-that-fix) |
 | open | 15.1, 16.76, 16.170 to 16.173, 17.1, 17.20, 17.121 |
 
-The README's [known issues](../README.md#known-issues) have a row for each that is left, and mark those that have no expected failure.
+The [known issues](../docs/known-issues.md) have a row for each that is left, and mark those that have no expected failure.
 
 ## What was run, and what failed
 

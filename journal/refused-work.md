@@ -62,4 +62,4 @@ A second reader found that it had weakened some expected failures rather than fi
 | 17.2 | New commands get a clear refusal until the upgrade is finished |
 | The counts that disagreed | [The audit's own race](audit-of-the-merge.md#two-findings-of-seed-2650), most likely |
 | The five untraced seeds | No tracing of them is recorded. 11001166 and 11012261 look like [a refusal during a salvage](audit-of-the-merge.md#other-tests-that-changed), which is not proved |
-| 17.61, 17.20, 16.170 to 16.173, 16.76, 15.1, 17.121, 14.4, and parts of 25.15, 25.18, 25.23 and 25.25 | Open: see the [known issues](../README.md#known-issues), which also say how far 8.52 and 14.5 are cured |
+| 17.61, 17.20, 16.170 to 16.173, 16.76, 15.1, 17.121, 14.4, and parts of 25.15, 25.18, 25.23 and 25.25 | Open: see the [known issues](../docs/known-issues.md), which also say how far 8.52 and 14.5 are cured |

@@ -1,6 +1,6 @@
 # 14.1 to 14.5, and 11.104: ordinary use that was slow or stuck
 
-Of these cures only that of 14.4 was kept in [the merge](../merging-the-growth-work.md). The others gave way to 0.5's, and 14.5 was then cured anew. The README's [known issues](../../README.md#known-issues) say which still show on real processes.
+Of these cures only that of 14.4 was kept in [the merge](../merging-the-growth-work.md). The others gave way to 0.5's, and 14.5 was then cured anew. The [known issues](../../docs/known-issues.md) say which still show on real processes.
 
 The tests are `Costs` and `Consumers` in `host_test`. The simulation missed them all, since it judges answers and not their cost.
 

@@ -1,4 +1,4 @@
-"""The audit's saved list agrees with its code, with the tests and with the README."""
+"""The audit's saved list agrees with its code, with the tests and with the known issues."""
 
 import re
 
@@ -34,11 +34,19 @@ def test_every_rule_is_a_case_of_its_promise():
             if case not in PROMISES[rule.promises].cases] == []
 
 
-def test_open_bugs_are_those_of_the_readmes_known_issues(tmp_path, monkeypatch):
-    (tmp_path / "README.md").write_text(
-        "| a figure | 1.15 |\n\n## Known issues\n\n### Worst\n\n| what you see | bug |\n"
-        "| --- | --- |\n| It takes 0.5 s. | 22.1 †, 12.61 |\n| Twins. | [two starts](a.md#b) † |\n"
-        "\n## Manual\n\n| start | [tutorial](docs/tutorial.md) |\n")
+def test_open_bugs_are_those_of_the_known_issues(tmp_path, monkeypatch):
+    (tmp_path / "docs").mkdir()
+    (tmp_path / "docs/known-issues.md").write_text(
+        "# Known issues\n\nSee [this](a.md) for 1.15.\n\n## Worst\n\n| what you see | bug |\n"
+        "| --- | --- |\n| It takes 0.5 s. | 22.1 †, 12.61 |\n| Twins. | [two starts](a.md#b) † |\n")
     assert saved_list.open_bugs() & {bug for one in PROMISES.values() for bug in one.bugs}
     monkeypatch.setattr(saved_list, "ROOT", tmp_path)
     assert saved_list.open_bugs() == {"22.1", "12.61", "two starts"}
+
+
+def test_the_readme_names_only_bugs_that_are_open():
+    readme = (saved_list.ROOT / "README.md").read_text()
+    worst = readme.split("## Known issues")[1].split("\n## ")[0]
+    named = {bug for ids in re.findall(r"\(([\d., ]+)\)\.$", worst, re.MULTILINE)
+             for bug in ids.split(", ")}
+    assert named and named <= saved_list.open_bugs()

@@ -1,4 +1,4 @@
-"""Open bugs that fit no other file. The README describes each."""
+"""Open bugs that fit no other file. docs/known-issues.md describes each."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""Bug 23.170, which the README describes."""
+"""Bug 23.170, which docs/known-issues.md describes."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Reads PROMISES.md, and which bugs the README says are open."""
+"""Reads PROMISES.md, and which bugs docs/known-issues.md says are open."""
 import pathlib
 import re
 from typing import NamedTuple
@@ -25,6 +25,6 @@ def promises() -> dict[str, Promise]:
 
 def open_bugs() -> set[str]:
     """From the last column of the known issues. One with no number goes by its link's text."""
-    issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    issues = (ROOT / "docs/known-issues.md").read_text()
     return {bug for cell in re.findall(r"(?m)\|([^|\n]*)\|$", issues)
             for bug in re.findall(BUG, cell) or re.findall(r"\[(.*?)\]", cell)}
