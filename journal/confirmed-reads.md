@@ -4,7 +4,7 @@
 still while it is paused. Such a primary woke, believed in its lease, and served a value that had been overwritten 2 s before. The promises excluded that fault,
 and the simulation's clocks always ran on, so no seed could find it.
 
-**The decision.** Every reply waits until the in-sync backups have answered a heartbeat that was sent after its request came. [Replication](../docs/replication.md#links-and-reads) has the rules.
+**The decision.** Every reply waits until the in-sync backups have answered a heartbeat that was sent after its request came. [Replication](../docs/replication.md#one-read) has the rules.
 It uses the `Ping` and `Pong` of format 3, so it works beside backups of 0.3.
 
 ## Options

@@ -2,7 +2,7 @@
 
 **Found by** a sweep of the simulation: seed 1014800 of f2f3da3.
 
-**How it showed.** At an interval of 15 s, the first rewrite that met the fault was 6 s late when the primary [handed over](../../docs/replication.md#connections-that-work-one-way). The lateness allowed is 5.75 s.
+**How it showed.** At an interval of 15 s, the first rewrite that met the fault was 6 s late when the primary [handed over](../../docs/replication.md#links-and-reads). The lateness allowed is 5.75 s.
 
 **Cause.** The job took 2 s to fail, and the host up to 1 s to notice. It then tried the workers for 2 s, asked its peers, and tried for 2 s again.
 
