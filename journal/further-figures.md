@@ -1,7 +1,7 @@
 # Figures that left the manual
 
 The manual gives each figure once, for the present version. These tables were too detailed for it, or are of older builds. They stood there at commit 1483aea, and their methods are in
-[scaling](../docs/scaling.md), [large tenants](../docs/large-tenants.md), [the pool](../docs/pool.md#a-measured-fleet) and [the scheduler](../docs/scheduler.md#figures).
+[scaling](../docs/scaling.md), [large tenants](../docs/large-tenants.md), [the pool](left-the-manual.md#a-measured-fleet) and [the scheduler](../docs/scheduler.md#figures).
 
 ## Ten times the size
 

@@ -5,7 +5,7 @@
 **The check.** `tests/e2e/ideal_scheduler.py` takes over the very run that a test judges, at an outage or the first wave. It gets each slice's size and age as Neap left them, and the same outages, and waves on the same tenants.
 It has one queue, which it serves at a fixed rate, most urgent first. So its peak is that rate. Only a wave's slices go before their deadlines, by up to a lead that was found by bisection. Each expected failure first asserts that it meets the aim.
 
-It meets every one: [the manual](../docs/scheduler.md#open-bugs) has the figures. So nothing there is forced by its workload, and 10.61, which had been closed as impossible, is open again.
+It meets every one: [the manual](left-the-manual.md#open-bugs-of-the-scheduler) has the figures. So nothing there is forced by its workload, and 10.61, which had been closed as impossible, is open again.
 
 | its result | by arithmetic |
 | --- | --- |

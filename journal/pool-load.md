@@ -37,7 +37,7 @@ At half of the full size (3.2 GB, 512 MiB slices, an interval of four minutes), 
 | `doctor`, of the pool | nothing | names the large tenant's 26 s jobs, and a slice size |
 
 The errors had two causes. The kill took a host's books, which the workers' now cover. And the floor under periodic rewrites followed the files' size from moment to moment, which with a
-short retention swings threefold. Leaving expiring files out of it altogether had a new fleet state a load of nothing, so they count for half. [The manual](../docs/pool.md#a-measured-fleet) has today's figures.
+short retention swings threefold. Leaving expiring files out of it altogether had a new fleet state a load of nothing, so they count for half. [The manual](left-the-manual.md#a-measured-fleet) has today's figures.
 
 The sixteenth-size fleet with a retention of 0.15 is still out by up to 84%, and 19 s late against 7. All of its data fits one memtable, so its files come and go whole, and a first job on it takes longer than the interval. The
 benchmark's cases for short retentions are now at full size, where none of that happens.
