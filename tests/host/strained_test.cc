@@ -119,6 +119,24 @@ TEST(AStarvedMachine, FailsNoForwardedWriteIfOnlyThePrimaryWaitsForLong) {
   EXPECT_THAT(strain.errors, IsEmpty());
 }
 
+// Each host and the worker get a core for 2 ms in every 400.
+TEST(AStarvedMachine, ShouldPurgeOnTimeAtAnIntervalOfSeconds) {
+  Strain strain(8s);
+  std::vector<sim::Machine*> machines{&strain.cluster.worker()};
+  for (std::size_t host = 0; host < 3; ++host) machines.push_back(&strain.cluster.machine(host));
+  for (sim::Machine* const machine : machines) {
+    sim::Runtime& runtime = machine->runtime();
+    for (Duration at = strain.world.random().Between(0ms, 400ms); at < 5min; at += 400ms) {
+      strain.world.timeline().After(at, [&runtime] { runtime.Pause(); });
+      strain.world.timeline().After(at + 398ms, [&runtime] { runtime.Resume(); });
+    }
+  }
+  Duration late{};
+  for (int value = 0; value < 4; ++value) late = std::max(late, strain.TimeToPurge() - 8s);
+  RecordProperty("late_ms", std::to_string(late / 1ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(8s)) << "bug 16.161", "bug 16.161");
+}
+
 // Its peers can't tell that from a freeze, and depose it.
 TEST(AStarvedMachine, ShouldKnowTheOutcomeOfAWriteThatThePrimaryTookItself) {
   int unknown = 0;
