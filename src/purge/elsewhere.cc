@@ -201,10 +201,11 @@ void Kinship::AddCopies(const catalog::Database& record, Elsewhere& elsewhere,
       if (seeds.size() > 1 && !seen.insert(copy->id).second) continue;
       // A host may have listed a former folder since the caller read the record.
       if (copy->id == record.id) AddRemoved(elsewhere, *copy);
+      if (WholeId(*copy) == WholeId(record)) continue;
       if (copy->partition && !partitioned.insert(WholeId(*copy)).second) continue;
       if (elsewhere.copies.size() == most) {
-        elsewhere.more_copies += static_cast<std::size_t>(copy->id != record.id);
-      } else if (copy->id != record.id && !(copy->dropped && NameOf(*copy) == NameOf(record))) {
+        ++elsewhere.more_copies;
+      } else if (!copy->dropped || NameOf(*copy) != NameOf(record)) {
         if (!copy->partition || std::ranges::count(elsewhere.copies, NameOf(*copy)) == 0)
           elsewhere.copies.emplace_back(NameOf(*copy));
       }

@@ -45,6 +45,23 @@ TEST(Namesakes, EachPartitionNamesThemAndWhatTheArchiveHasOfTheirCopies) {
   EXPECT_THAT(elsewhere.archived, testing::SizeIs(1));
 }
 
+// Bug 29.170. A rewind leaves a namesake with the phase seed of today's first partition.
+TEST(Namesakes, ADatabaseWithPartitionsIsNoCopyOfItself) {
+  catalog::Database replaced = Record(1, "acme", 7);
+  replaced.dropped = true;
+  catalog::Database first = Record(2, "acme", 7);
+  catalog::Database second = Record(3, "acme:1", 8);
+  first.partition = {.first = first.id, .number = 0};
+  second.partition = {.first = first.id, .number = 1};
+  first.holders = second.holders = {{"host-0"}};
+  Kinship kinship;
+  for (const auto* record : {&replaced, &first, &second}) kinship.Add(*record);
+  for (const auto* record : {&first, &second}) {
+    EXPECT_THAT(kinship.Of(*record).copies, testing::IsEmpty());
+    EXPECT_EQ(kinship.Of(*record, 0).more_copies, 0);
+  }
+}
+
 TEST(Namesakes, SoIsItsTemplate) {
   catalog::Database first = Record(1, "acme", 7);
   first.dropped = true;
