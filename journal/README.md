@@ -188,4 +188,5 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Timing the growth work](timing-0.4.md) | Time it beside 0.3 and the baseline | The manual's figures, and three things that got worse |
 | [Figures of earlier builds](earlier-figures.md) | Keep only this version's runs in the manual | The other cases' last figures, with their methods |
 | [Figures that left the manual](further-figures.md) | Give each figure once, for the present version | Shorter pages, with the older tables kept here |
+| [Shortening the manual](the-manual.md) | Keep examples, rules and limits, and [move the rest here](left-the-manual.md) | Under 55,000 words, from 68,000 |
 | [Earlier releases, in full](earlier-releases.md) | Keep the changelog to what users must do or will notice | Every change of 0.2 and 0.3 can still be found |
