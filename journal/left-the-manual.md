@@ -313,3 +313,52 @@ except that forwarded writes are still taken and answered. They hang up within 3
 A node that dials a host by name first sends a call of type 0, whose message is that name. A host of another name answers
 with a failure and hangs up, having taken no other message. The right one does not answer it. So a host that is given a
 dead one's address is never taken for it.
+
+## Corners of operators' commands
+
+- The old password stops working after `--overlap`, or at once, and connections that gave it are closed within 5 s. Setting the same password again counts as a change.
+- Those that a [rebuild](../docs/commands.md#recovering) has left out count as failed, and `*` stands for any that only silent hosts know of.
+- In a family with no TTL, `RENAME`, `MOVE` and `COPY` carry such an expiry along.
+- It leaves out a replica that a move is still filling, or has just removed, if the database has all of its copies without that one.
+- A copy has the families and TTLs of its moment, so a change to a clone's own TTLs waits until it has its data, or its source is dropped.
+- `--to` and `--from` take only folders, not URLs. After a drop, the folder can pass only to a database that was restored from that very backup. If a rebuilt catalog has forgotten the first database, the command asks.
+- An entry is a string, a field, a member, an element or a stream's entry, and a key is lost if most of its entries are. What has expired doesn't count, and new entries make up for none.
+- is in another cluster, or was dropped by version 0.3 or earlier; or a namesake or another restore of a dropped one has a different password: a generated one, printed once (`password` in JSON): `generated`
+- If the original's password is replaced while a restore or a clone runs, the copy ends with the new one. If another command gives the copy one first, `password_from` is `other`.
+- So it does if the host hears nothing from the copy for a minute, or for an interval if that is less. A drop of the source makes the copy fail, unless it has all that it needs.
+- and one an interval for each that is empty. With partitions it writes each of theirs, and `db purge` stores none. Nothing else makes a proof: to keep `last_proved` recent, run `purges` regularly. It needs format 6.
+- If it missed a split, and the new partition has nothing left, the split is done again from it. Name the whole database for that.
+- `catalog rebuild --accept-loss` asks the same if two or more hosts are silent. Neither asks about a host whose loopback port is free, as in a cluster from `neap up`.
+- A new cluster looks the same, until three hosts answer, or all those of `cluster.json` have started.
+- A silent host may have databases that nobody else knows of. So until a rebuild has heard from every host, no database can be created and no cluster-wide setting changed. Nor can that host be drained, or removed without `--wiped`.
+
+## Corners of tenants' commands
+
+- A client whose host is silent for 0.5 s loses its turn. A group's consumers wait for each other for only 40 ms after each entry, so one whose host is over about 20 ms from the primary can be passed. Behind dozens at a silent host, one can wait 0.35 s.
+- So it does if it may have missed such a push, because the primary changed or its own host stood still.
+- One that passes a [limit](../docs/tenants.md#limits), or meets a collection that a [salvage](../docs/commands.md#recovering) has yet to mend, is stopped, even under `pcall`, and changes nothing. So `SCRIPT KILL` has nothing to do.
+- Inside `MULTI`, `EVALSHA` also finds any script that its connection has sent with `EVAL`, even one that was refused, until a `SCRIPT FLUSH` on the same host.
+- A host remembers up to 2 MiB of them for a database. If neither it nor the database still has the script, the block is discarded with `NOSCRIPT` and the connection is closed, so that the client sends the text again.
+- A script may call `BLPOP` and its kin, which then don't wait. `EVAL_RO` takes a `#!lua` line without `no-writes`, and refuses writes all the same.
+- `WATCH`: It survives a failover. `EXEC` never commits after a watched key was written, and aborts if the primary can't tell: after a flush, if the primary has changed too or 28,000 other keys have been watched. A change to a stream's groups counts as a write, and so does `XSETID`. After a `WATCH` that got an error, `EXEC` aborts.
+- a slow write that uses the time: If it takes over 25 ms, and another client touches its keys meanwhile, it is run again while reads wait. If it takes over 2 s it gets `TRYAGAIN` first: send it again within a minute.
+- `INFO keyspace`: Asked for by name, it counts as `DBSIZE` does, with all families of a partition at one moment. Inside `MULTI` it gives only `keys`. Otherwise it shows the last count made through that host, if any. So the Prometheus exporter reports no keys unless you send `DBSIZE` there now and then.
+- `INFO commandstats`: It counts what clients have sent to that host, failed commands too, but not what scripts call. `usec` is the wait for the primary, with the commit, shared evenly among a pipeline's commands.
+- A primary that was replaced does the same for its own clients' pops from lists, and for Celery's and RQ's records of them.
+- So that commands can finish, requests may fill only half of that share, and with their replies three quarters.
+- Any command on a value that has been flushed reads all of it, even `EXISTS`. A more recent value counts as far as it is returned. Waiting counts for nothing, but what it brings counts as read.
+- A request's weight is known only once it has run, and is at most 5 s of the limit. If it is over half a second's worth, it is paid from what the tenant leaves unused afterwards, so nothing is refused for it.
+
+## Corners of other parts
+
+- Followers that lead none are listed as replicas, and so is the host that you ask, if it leads none. `SLOTS` has them only while there is one shard. They answer reads with `MOVED`, but a client can get the new map from them after a failover.
+- `--max-ops` and `--max-bytes` are limits of the whole database, and any one partition may use nearly all of either. A partition that has used up its share asks for more, and commands wait up to half a second for the answer. If there are no more bytes to give, they wait within that time for its flush too.
+- If the partitions together want more operations than the limit, the busiest are refused first. What a partition wanted still counts for a few seconds after it has gone quiet.
+- A host's further asks are rationed, so a full pool gets little more than two offers for each job. A job leaves a worker that crawls, but only for one that can do all of it in half of the time that is left.
+- Keeping 2 PB for only a day means writing 23 GB/s, and the pool reads each of those bytes a little over twice.
+- Nothing is locked while the pool works: flushes and merges go on above those inputs. One task makes all edits, in turns, so neither flushes nor jobs can starve the other.
+- A flush thus writes about as many files for 30,000 slices as for 3,000. The price is that these writes are written once more.
+- With [shards](../docs/cores.md#shards), each has errands of its own, but the main loop gives out every turn and all the room, and makes their changes in its one line.
+- Step 3 of a split begins only once enough hosts for a commit have done step 2. A follower that was away catches up later, and links whichever files its replica of the parent has.
+- The naming of a host that was removed unread outlasts the catalog. After a rebuild, a host that was removed before format 6 counts as unread, whether or not it was.
+- `clock`, `clock.part`: left by version 0.3. Nothing reads them, and they may be deleted
