@@ -143,7 +143,9 @@ void Connection::Shared::ResetAtNextTurn() {
 
 std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket,
                                                std::unique_ptr<Guard> guard) {
+  const bool from_member = guard && !guard->open_to_all();
   auto handle = std::make_unique<Handle>(shared, std::move(guard));
+  handle->connection.urgent_ = from_member;
   handle->accepted = socket.get();
   handle->connection.Attach(std::move(socket));
   handle->connection.OnConnected();
@@ -153,6 +155,7 @@ std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket
 std::unique_ptr<io::Stream> Connection::Dial(Shared& shared, const Address& address,
                                              io::Audience audience, std::unique_ptr<Guard> guard) {
   auto handle = std::make_unique<Handle>(shared, std::move(guard));
+  handle->connection.urgent_ = audience == io::Audience::kMembers;
   handle->connection.scope_.Spawn(handle->connection.Connect(address, audience));
   return handle;
 }
@@ -235,6 +238,7 @@ void Connection::Join(Shared& shared) {
   shared_ = &shared;
   timer_.emplace(shared.runtime);
   Attach(Descriptor(std::move(socket_)));
+  if (urgent_) watch_->MarkUrgent();
   UpdateWatch();
 }
 
@@ -247,6 +251,7 @@ void Connection::OnConnected() {
 
 void Connection::OnEstablished() {
   state_ = State::kOpen;
+  if (urgent_) watch_->MarkUrgent();
   if (!closing_) timer_->Clear();
   WrapSome();
 }

@@ -99,6 +99,7 @@ class Connection final : Runtime::Wakeup {
   io::Stream::Receiver* receiver_ = nullptr;
 
   State state_ = State::kConnecting;
+  bool urgent_ = false;  // Once it is open, since anyone can begin a handshake.
   bool began_handshake_ = false;
   bool paused_ = false;
   bool refused_ = false;  // At every address that it was dialled at.

@@ -34,6 +34,7 @@ Ring::Ring(Runtime& runtime, std::unique_ptr<io_uring> ring)
       watch_(runtime, ring_->ring_fd, [this](std::uint32_t /*events*/) { Reap(); }) {
   std::iota(free_.begin(), free_.end(), 0);
   watch_.Want(EPOLLIN);
+  watch_.MarkUrgent();
 }
 
 Ring::~Ring() {

@@ -1,5 +1,6 @@
 #include "os/runtime.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
@@ -211,12 +212,8 @@ void Runtime::Turn() {
   if (count < 0) return;
 
   const Uptime began = Now();
-  for (unhandled_ = std::span(events_).first(count); !unhandled_.empty();) {
-    const epoll_event event = unhandled_.front();
-    unhandled_ = unhandled_.subspan(1);
-    if (event.data.ptr == nullptr) continue;
-    static_cast<Watch*>(event.data.ptr)->callback_(event.events);
-  }
+  Handle(count);
+  if (std::cmp_equal(count, events_.size())) Handle(ReadUrgentEvents());
   // Only now, so that these requests are all run and then all answered. Waking a thread costs more
   // than a GET, and this way a client with many connections is woken once for several replies.
   RunReady();
@@ -227,6 +224,35 @@ void Runtime::Turn() {
   timers_.RunDue(now);
   timers_.RunImmediate();
   turn_times_.Add(Now() - began);
+}
+
+void Runtime::Handle(int count) {
+  for (unhandled_ = std::span(events_).first(count); !unhandled_.empty();) {
+    const epoll_event event = unhandled_.front();
+    unhandled_ = unhandled_.subspan(1);
+    if (event.data.ptr == nullptr) continue;
+    static_cast<Watch*>(event.data.ptr)->callback_(event.events);
+  }
+}
+
+// They keep their places in epoll's line too, so none is starved if more are ready than fit.
+int Runtime::ReadUrgentEvents() {
+  static_assert(POLLIN == EPOLLIN && POLLOUT == EPOLLOUT && POLLERR == EPOLLERR &&
+                POLLHUP == EPOLLHUP && POLLRDHUP == EPOLLRDHUP);
+  std::vector<pollfd> asked;
+  for (const Watch& watch : urgent_) {
+    asked.push_back({.fd = watch.wanted_ == 0 ? -1 : watch.descriptor_,
+                     .events = static_cast<std::int16_t>(watch.wanted_)});
+  }
+  if (asked.empty() || poll(asked.data(), asked.size(), 0) <= 0) return 0;
+  std::size_t count = 0;
+  auto answer = asked.begin();
+  for (Watch& watch : urgent_) {
+    const auto events = static_cast<std::uint16_t>(answer++->revents);
+    if (events == 0 || count == events_.size()) continue;
+    events_.at(count++) = {.events = events, .data = {.ptr = &watch}};
+  }
+  return static_cast<int>(count);
 }
 
 // The alarm only ever moves earlier. Waking once for a timer that was cancelled costs less than a
@@ -251,6 +277,10 @@ void Runtime::RunPosted() {
     std::exchange(callback, nullptr)();
     RunReady();
   }
+}
+
+void Watch::MarkUrgent() {
+  if (!is_linked()) runtime_.urgent_.push_back(*this);
 }
 
 void Watch::Want(std::uint32_t events) {

@@ -26,9 +26,37 @@
 namespace neap::os {
 
 class Ring;
+class Runtime;
 
 // The cores that this process may use.
 [[nodiscard]] std::size_t CoreCount();
+
+// Calls back when a descriptor is ready. A turn of the loop takes only so many, and the rest wait
+// in line. It must be destroyed before the descriptor is closed.
+class Watch : public internal::Linked {
+ public:
+  using Callback = std::function<void(std::uint32_t events)>;
+
+  Watch(Runtime& runtime, int descriptor, Callback callback)
+      : runtime_(runtime), descriptor_(descriptor), callback_(std::move(callback)) {}
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch() { Want(0); }
+
+  // EPOLLIN, EPOLLOUT, both or neither.
+  void Want(std::uint32_t events);
+  // It then waits in no line, which a tenant can make dozens of turns long. That is for what a
+  // host's health is judged by. Each costs a little in every full turn, so they must be few.
+  void MarkUrgent();
+
+ private:
+  friend class Runtime;
+
+  Runtime& runtime_;
+  int descriptor_;
+  std::uint32_t wanted_ = 0;
+  Callback callback_;
+};
 
 class Runtime final : public io::Runtime {
  public:
@@ -119,6 +147,8 @@ class Runtime final : public io::Runtime {
   friend class Watch;
 
   void Turn();
+  void Handle(int count);
+  int ReadUrgentEvents();
   void MakeWakeups();
   int AwaitEvents();
   int ReadEvents(int timeout_ms);
@@ -134,6 +164,7 @@ class Runtime final : public io::Runtime {
   Uptime alarm_at_ = Uptime::max();
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> unhandled_;
+  internal::LinkedList<Watch> urgent_;
   std::list<ThreadPool> pools_;
   std::list<Runtime> loops_;
   Timers timers_;
@@ -154,30 +185,6 @@ class Runtime final : public io::Runtime {
 
   ThreadPool& compute_;
   ThreadPool& laps_{AddPool("laps", 1)};
-};
-
-// Calls back on each turn of the loop in which a descriptor is ready. It must be destroyed before
-// the descriptor is closed.
-class Watch {
- public:
-  using Callback = std::function<void(std::uint32_t events)>;
-
-  Watch(Runtime& runtime, int descriptor, Callback callback)
-      : runtime_(runtime), descriptor_(descriptor), callback_(std::move(callback)) {}
-  Watch(const Watch&) = delete;
-  Watch& operator=(const Watch&) = delete;
-  ~Watch() { Want(0); }
-
-  // EPOLLIN, EPOLLOUT, both or neither.
-  void Want(std::uint32_t events);
-
- private:
-  friend class Runtime;
-
-  Runtime& runtime_;
-  int descriptor_;
-  std::uint32_t wanted_ = 0;
-  Callback callback_;
 };
 
 }  // namespace neap::os

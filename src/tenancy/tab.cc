@@ -70,10 +70,13 @@ void Tab::Begin() {
 Task<> Tab::Rest() {
   io::Runtime& runtime = share_->line.turns().runtime();
   const Uptime began = runtime.Now();
+  const std::uint64_t charged_before = share_->line.charged();
   rested_ = true;
   co_await pace_.Rest();
   pace_.StartClock();
-  if (runtime.Now() - began >= kNotableWait && crowded()) {
+  // Otherwise the loop was slow, and the tenant is not to be told that it asks for too much.
+  const bool behind_its_own = share_->line.charged() - charged_before >= Turns::kLoneSlice;
+  if (runtime.Now() - began >= kNotableWait && behind_its_own && crowded()) {
     share_->account->NoteWait(Want::kTime);
   }
 }

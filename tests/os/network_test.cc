@@ -1,6 +1,7 @@
 #include "os/network.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include "os/http_client.h"
@@ -111,6 +112,35 @@ TEST_P(StreamTest, ReportsThatNobodyListens) {
   EXPECT_FALSE(end.closed);
   Until([&] { return end.closed.has_value(); });
   EXPECT_EQ(end.closed, "Connection refused");
+}
+
+// Bug 29.60: a host whose links waited behind a tenant's sockets took its network for slow.
+TEST_P(StreamTest, OnlyAMemberIsReadAheadOfACrowd) {
+  End& server = Server();
+  client->Write("first");
+  Until([&] { return server.received == "first" && client->received == "hello"; });
+
+  constexpr int kCrowd = 800;
+  int served = 0;
+  std::list<Descriptor> always_ready;
+  std::list<Watch> crowd;
+  for (int i = 0; i < kCrowd; ++i) {
+    const Descriptor& ready = always_ready.emplace_back(eventfd(1, EFD_CLOEXEC));
+    crowd.emplace_back(runtime, ready.get(), [&](std::uint32_t) { ++served; }).Want(EPOLLIN);
+  }
+
+  // The kernel may be late with a packet, but never early, so the quickest round trip counts.
+  int least_served = INT_MAX;
+  int trips = 0;
+  server.on_data = [&] { server.Write("back"); };
+  client->on_data = [&] {
+    least_served = std::min(least_served, std::exchange(served, 0));
+    if (++trips < 20) client->Write("there");
+  };
+  client->Write("there");
+  Until([&] { return trips == 20; });
+  EXPECT_EQ(least_served < kCrowd, std::get<Audience>(GetParam()) == Audience::kMembers)
+      << least_served;
 }
 
 struct Stranger {

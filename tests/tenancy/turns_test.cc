@@ -175,6 +175,35 @@ TEST_F(LargeValues, AreCopiedOverManyTurns) {
   EXPECT_TRUE(copy == "before " + value);
 }
 
+// Bug 29.61: on a slow machine, `neap why` told a quiet tenant that it asked for too much.
+TEST(ALongRest, IsAShortageOnlyBehindTheTenantsOwnWork) {
+  sim::World world(1);
+  sim::Runtime& runtime = world.AddMachine("host").runtime();
+  Shares shares(runtime, Shares::kDefaultMemoryBytes);
+  const auto write = [](std::shared_ptr<Share> share) -> Task<> {
+    Tab tab(std::move(share));
+    if (tab.MustRest()) co_await tab.Rest();
+    tab.Logged(200 * kKiB);
+    co_await tab.Rest();
+  };
+  const auto quiet = shares.Of("quiet", DbId{1});
+  const auto greedy = shares.Of("greedy", DbId{2});
+  EXPECT_TRUE(greedy->line.Admit());
+  Scope scope;
+  scope.Spawn(write(quiet));
+  for (int i = 0; i < 8; ++i) scope.Spawn(write(greedy));
+  RunReady();
+  runtime.Pause();
+  world.RunFor(200ms);
+  runtime.Resume();
+  ASSERT_TRUE(world.RunUntil([&] { return scope.empty(); }));
+
+  const std::vector<Shortage> shortages = shares.Shortages();
+  ASSERT_EQ(shortages.size(), 1);
+  EXPECT_EQ(shortages[0].tenant, "greedy");
+  EXPECT_EQ(shortages[0].want, Want::kTime);
+}
+
 // A loop on which time passes within one turn.
 class HeldLoop final : public io::Runtime {
  public:
