@@ -107,6 +107,7 @@ class Flood:
     reads: bool
     repeats: bool
     port: str = "client"  # At any other, nobody logs in.
+    until_refused: bool = False  # It goes on until an error has come, for up to a minute more.
 
 
 def invent(command, rng):
@@ -142,7 +143,7 @@ def pour(flood, address, database, seconds):
         for client in sent:
             selector.register(client, selectors.EVENT_WRITE | reading)
         deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
+        while time.monotonic() < deadline + (60 if flood.until_refused and not replies else 0):
             for key, events in selector.select(0.05):
                 client = key.fileobj
                 try:

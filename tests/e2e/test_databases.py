@@ -98,7 +98,7 @@ def test_settings_change_under_writes(shared_cluster):
     data = fill(client, 3000)
     with live_writes(shared_cluster.redis("tuned")):
         shared_cluster.run("db", "set", "tuned", "--interval", "2s", "--slice-size", "64KiB",
-                           "--compression", "zstd")
+                           "--compression", "zstd", "--yes")
         wait_until(lambda: shared_cluster.json("db", "show", "tuned")["families"][0]["slices"] > 2)
     assert holds(client, data)
     assert "something to set" in refused(shared_cluster, "db", "set", "tuned")

@@ -177,7 +177,7 @@ def test_a_flood_of_jobs_on_large_values(start_cluster):
         wait_until(lambda: client("SET", key, value) == OK)
     bench.cluster.run("db", "purge", "greedy", "--wait")
     began = time.time()
-    bench.cluster.run("db", "set", "greedy", "--interval", "1s")
+    bench.cluster.run("db", "set", "greedy", "--interval", "1s", "--yes")
 
     reads = b"".join(encode("GET", key) for key in rng.sample(keys, 8))
     flood = Flood("reads beside jobs", reads, 16, reads=True, repeats=True)
@@ -204,8 +204,10 @@ def test_floods_at_the_http_port(bench):
 
 @pytest.mark.release_only
 def test_a_tenant_that_hoards_is_refused_and_named(bench):
+    """How soon its share is full is up to the machine. The wait from then on is timed by
+    Accounts.ACrowdIsRefusedThreeSecondsAfterItsShareIsFull."""
     script = encode("MULTI") + encode("SET", "k", NOISE[:60_000])
-    hoard = Flood("open transactions", script, 4000, reads=True, repeats=False)
+    hoard = Flood("open transactions", script, 4000, reads=True, repeats=False, until_refused=True)
     errors = bench.withstand(hoard, "host-0", 5)
     assert {error[:30] for error in errors} == {b"-OOM this database has used up"}
 

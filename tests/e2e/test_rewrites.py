@@ -64,7 +64,7 @@ def test_the_worker_rate_is_a_cap_that_can_be_lifted_while_running(start_cluster
     cluster = start_cluster("--workers", 1, "--worker-rate", "1MiB", "--slice-size", "64MiB")
     assert cluster.json("pool", "show")["worker_rate"] == 2**20
     fill(cluster.create("acme"), 3)
-    cluster.run("db", "set", "acme", "--interval", "4s")
+    cluster.run("db", "set", "acme", "--interval", "4s", "--yes")
     row = wait_for_rows(cluster, 1)[0]
     assert row["bytes"] > 3e6
     assert row["finished"] - row["started"] > 0.8 * row["bytes"] / 2**20
@@ -92,7 +92,7 @@ def test_an_idle_database_follows_a_changed_interval(cluster):
     client.mset({"kept": 1, "doomed": 2})
     client.delete("doomed")
     deleted = time.time()
-    cluster.run("db", "set", "acme", "--interval", "2s")
+    cluster.run("db", "set", "acme", "--interval", "2s", "--yes")
     wait_for_rows(cluster, 2)
     wait_until(lambda: (cluster.json("db", "show", "acme")["purged_through"] or 0) > deleted)
 

@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import resource
+import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +18,8 @@ from tools.local_cluster import wait_until
 
 KIB = 1024
 MIB = 1024 * KIB
+# Of one tenant, on a host that is otherwise idle. See docs/tenants.md.
+MOST_REQUESTS_BYTES = 128 * MIB
 
 
 def memory_bytes(cluster, host):
@@ -141,7 +144,15 @@ def test_clients_that_never_read_or_finish_hold_bounded_memory(cluster, forwarde
     quiet = cluster.redis("quiet", host)
     assert quiet.set("k", b"q" * 8 * MIB) and quiet.get("k") == b"q" * 8 * MIB
     assert memory_bytes(cluster, host) - before < 512 * MIB
-    assert is_error(hoarders[-1].read(), "OOM")
+
+    # Those that never read are closed after a while, and whichever requests come just then get
+    # their room. So any may be kept, but only as many as fit, and all the rest must be refused.
+    senders = {hoarder.socket.fileno(): hoarder for hoarder in hoarders[200:]}
+    answers = select.poll()
+    for descriptor in senders:
+        answers.register(descriptor, select.POLLIN)
+    wait_until(lambda: len(senders) - len(answers.poll(0)) <= MOST_REQUESTS_BYTES // (16 * MIB))
+    assert all(is_error(senders[descriptor].read(), "OOM") for descriptor, _ in answers.poll(0))
 
 
 @pytest.mark.release_only

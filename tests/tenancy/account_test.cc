@@ -66,6 +66,22 @@ TEST_F(Accounts, LargeClaimsWaitInOrderAndSmallOnesPassThem) {
   EXPECT_TRUE(world_.Run(granted.Get()));
 }
 
+TEST_F(Accounts, ACrowdIsRefusedThreeSecondsAfterItsShareIsFull) {
+  constexpr int kCrowd = 4000;
+  const Claim held = Take("acme", Use::kRequests, SIZE_MAX);
+  int refused = 0;
+  const auto ask = [&]() -> Task<> {
+    Claim claim(Use::kRequests, shares_.Of("acme")->account);
+    refused += co_await claim.AwaitResize(60 * kKiB) ? 0 : 1;
+  };
+  Scope scope;
+  for (int i = 0; i < kCrowd; ++i) scope.Spawn(ask());
+  world_.RunFor(2900ms);
+  EXPECT_EQ(refused, 0);
+  world_.RunFor(200ms);
+  EXPECT_EQ(refused, kCrowd);
+}
+
 TEST_F(Accounts, ATransactionThatCouldNeverFitIsNotToldToTryAgain) {
   Tab tab(shares_.Of("acme"));
   EXPECT_FALSE(tab.Take(300 * kMiB));

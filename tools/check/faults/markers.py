@@ -24,6 +24,7 @@ WRITERS = ("SET {key} {value}", "SET {key} {value}", "SET {key} {value}", "HSET 
            "{key} {value} {filler}")
 TIME_TO_LIVE_S = 0.7
 CLOCK_SLACK_S = 0.1  # How far a database's time may differ from a backup's clock.
+SEEN = "markers seen on disk before their deletion"
 SHARED_KEY_BYTES = 6  # A run leaves out the start that a key shares with the one before it.
 
 
@@ -83,8 +84,10 @@ class Markers:
                 call(chance.choice(WRITERS).format(key=key, value=value, filler="." * 3200))
                 # Sometimes long enough for it to reach a run file.
                 time.sleep(chance.uniform(0, chance.choice((0.1, 0.1, 3))))
-                if chance.random() < 0.2 and self.search([Marker(value, "", database, 0, 0)]):
-                    self.record.count("markers seen on disk before their deletion")
+                # A run must see one, and on a slow machine it plants few.
+                sought = chance.random() < 0.2 or self.record.counts[SEEN] == 0
+                if sought and self.search([Marker(value, "", database, 0, 0)]):
+                    self.record.count(SEEN)
                 call({"DEL": f"DEL {key}", "overwrite": f"SET {key} new", "FLUSHDB": "FLUSHDB",
                       "expiry": f"PEXPIRE {key} {round(TIME_TO_LIVE_S * 1000)}",
                       "DELRANGE": f"DELRANGE {key} {key}~"}[way])

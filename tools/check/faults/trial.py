@@ -14,7 +14,7 @@ from pathlib import Path
 from .chores import NOT_COPIED, TENANTS, Operator
 from .cluster import HOSTS, MORTAL, NODES, PASSWORD, Cluster, CommandFailed
 from .ledger import Ledger
-from .markers import Marker, Markers, session, word
+from .markers import SEEN, Marker, Markers, session, word
 from .nemesis import Nemesis
 from .patches import Letters, PatchNemesis, garbled
 from .record import Broken, Record
@@ -273,7 +273,7 @@ class Trial:
         self.record.count("merges, at least", self.merges)
         if self.upgrading:
             raise Broken("the upgrade was not finished in the storm: give it longer, with --for")
-        needed = ["periodic rewrites", "markers seen on disk before their deletion"]
+        needed = ["periodic rewrites", SEEN]
         if self.plan.large:
             needed.append("secrets learnt as symbols")
             self.record.count("patches garbled", garbled(self.cluster))
