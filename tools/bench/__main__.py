@@ -19,6 +19,7 @@ from .cores import CORE_CASES
 from .data_types import collections
 from .full_host import full_host
 from .full_size import LATENCY_CASES, idle_purge
+from .harbor import harbor
 from .harness import BenchmarkError, Case, Figures, Setting
 from .hour import hour
 from .idle import idle
@@ -58,6 +59,7 @@ CASES: dict[str, Case] = {
     "write-amp": write_amp,
     "hour": hour,
     "full-host": full_host,
+    "harbor": harbor,
     "wide": wide,
     "archive": archive,
     **MIXED_CASES,
@@ -94,7 +96,7 @@ GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*
           "ingest": [*INGEST_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
-LONG = ["hour", "full-host", *TRACED_CASES]  # These run only by name, and once.
+LONG = ["hour", "full-host", "harbor", *TRACED_CASES]  # These run only by name, and once.
 
 # With no work at all, p99 drifts by a fifth between windows.
 RUNS = dict.fromkeys(CASES, 3) | dict.fromkeys(LATENCY_CASES, 9) | dict.fromkeys(LONG, 1)
@@ -111,8 +113,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--window", type=float, default=Setting.window_s, metavar="SECONDS",
                         help="of the large cases; a shorter one has less data (default: 85)")
     parser.add_argument("--cluster", type=Path, metavar="FOLDER",
-                        help="for beside-...: has the cluster.json and credentials of a cluster"
-                             " that is running, with no databases")
+                        help="for beside-... and harbor: has the cluster.json and credentials of a"
+                             " cluster that is running, with no databases")
     parser.add_argument("--build", type=Path, default=Path("build"), help="holds the programs")
     parser.add_argument("--tools", type=Path, default=Path("build"),
                         help="holds this version's neap-load, if --build is another's")

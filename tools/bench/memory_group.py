@@ -1,6 +1,7 @@
 """A memory cgroup for servers, which limits their share of the page cache too. It needs root."""
 
 import contextlib
+import itertools
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -9,6 +10,7 @@ from pathlib import Path
 from .harness import BenchmarkError
 
 CGROUPS = Path("/sys/fs/cgroup")
+NUMBERS = itertools.count()
 
 
 @dataclass(frozen=True)
@@ -38,7 +40,7 @@ def memory_group(limit_bytes: int) -> Iterator[MemoryGroup]:
         home = CGROUPS / paths[""]
         parent = home if home == CGROUPS else home.parent
         limits = {"memory.max": limit_bytes, "memory.swap.max": 0}
-    folder = parent / f"neap-bench-{os.getpid()}"
+    folder = parent / f"neap-bench-{os.getpid()}-{next(NUMBERS)}"
     try:
         folder.mkdir()
     except OSError as error:
