@@ -17,6 +17,7 @@ from .confirming import CONFIRMING_CASES
 from .copies import COPY_CASES
 from .cores import CORE_CASES
 from .data_types import collections
+from .flat_out import FLAT_OUT_CASES
 from .full_host import full_host
 from .full_size import LATENCY_CASES, idle_purge
 from .harness import BenchmarkError, Case, Figures, Setting
@@ -61,6 +62,7 @@ CASES: dict[str, Case] = {
     "wide": wide,
     "archive": archive,
     **MIXED_CASES,
+    **FLAT_OUT_CASES,
     **SHARD_CASES,
     **LOG_PORT_CASES,
     **COLD_CASES,
@@ -91,7 +93,7 @@ CASES: dict[str, Case] = {
 GROUPS = {"cores": [*CORE_CASES], "limping": [*LIMPING_CASES], "peak-faults": [*PEAK_FAULT_CASES],
           "mixed": [*MIXED_CASES], "cold": [*COLD_CASES], "pace": [*COPY_CASES],
           "partitions": [*PARTITION_CASES], "shards": [*SHARD_CASES],
-          "ingest": [*INGEST_CASES],
+          "ingest": [*INGEST_CASES], "flat-out": [*FLAT_OUT_CASES],
           "full-size": [*LATENCY_CASES, "idle-purge", "steady", "catch-up", *REWRITE_CASES]}
 
 LONG = ["hour", "full-host", *TRACED_CASES]  # These run only by name, and once.

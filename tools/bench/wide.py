@@ -173,25 +173,24 @@ def neap_alone(cluster: Cluster, server: Server) -> Figures:
     return figures
 
 
-def time_neap(setting: Setting) -> tuple[Speeds, Figures]:
-    progress("Neap")
-    with neap(setting, CORES, TENANTS, "--hosts", LEADERS, spread=True) as cluster:
-        for number, name in enumerate(tenant_names(TENANTS)):  # As the peers' leaders have them.
+@contextlib.contextmanager
+def neap_server(setting: Setting, tenants: int, *flags: object) -> Iterator[tuple[Cluster, Server]]:
+    with neap(setting, CORES, tenants, "--hosts", LEADERS, *flags, spread=True) as cluster:
+        for number, name in enumerate(tenant_names(tenants)):  # As the peers' leaders have them.
             cluster.neap("db", "move", name, "--to", f"host-{number % LEADERS}")
         cluster.wait_until_settled()
-        server = Server(setting, [node["pid"] for node in cluster.nodes()],
-                        lambda *flags: load_on(setting, cluster, *flags), forwards=True)
-        alone = neap_alone(cluster, server)
-        return server.time_all(), alone
+        yield cluster, Server(setting, [node["pid"] for node in cluster.nodes()],
+                              lambda *own: load_on(setting, cluster, *own), forwards=True)
 
 
-def time_peer(setting: Setting, start: Callable[[Setting], Running], wait_flags: list[str],
-              threads_setting: str, thread_counts: list[int]) -> Speeds:
+@contextlib.contextmanager
+def peer_server(setting: Setting, start: Callable[[Setting], Running], wait_flags: list[str],
+                threads_setting: str, thread_counts: list[int]) -> Iterator[Server]:
     @contextlib.contextmanager
     def trickles() -> Iterator[None]:
         with contextlib.ExitStack() as writers:
             for leader in leaders:
-                if leader.has_files:
+                if leader.has_files and wait_flags:
                     writers.enter_context(leader.trickle())
             yield
 
@@ -201,24 +200,45 @@ def time_peer(setting: Setting, start: Callable[[Setting], Running], wait_flags:
                 servers.enter_context(start(replace(setting, port=setting.port + 10 * number)))
                 for number in range(LEADERS)]
         addresses = [leader.address for leader in leaders]
-        speeds = Server(setting, [pid for one in leaders for pid in [one.pid, *one.replica_pids]],
-                        lambda *flags: running_load(setting, addresses, *wait_flags, *flags),
-                        tunings(leaders, threads_setting, thread_counts), trickles).time_all()
-    return speeds
+        yield Server(setting, [pid for one in leaders for pid in [one.pid, *one.replica_pids]],
+                     lambda *flags: running_load(setting, addresses, *wait_flags, *flags),
+                     tunings(leaders, threads_setting, thread_counts), trickles)
+
+
+Starting = contextlib.AbstractContextManager[Server]
+
+
+def kvrocks_server(setting: Setting, *wait_flags: str) -> Starting:
+    return peer_server(setting, lambda own: running_kvrocks(own, 2, {"workers": 32}),
+                       list(wait_flags), "workers", [4, 32, 96])
+
+
+def durable_peers(setting: Setting) -> dict[str, Starting]:
+    """Those that are installed. Each starts when it is entered."""
+    peers: dict[str, Starting] = {}
+    if VALKEY:
+        flags = {"appendonly": "yes", "appendfsync": "always",
+                 "client-output-buffer-limit": "replica 0 0 0"}
+        peers["Valkey"] = peer_server(setting, lambda own: running_valkey(own, 2, flags),
+                                      ["--wait", "2", "--wait-synced"], "io-threads", [1, 2, 3])
+    if KVROCKS:
+        peers["Kvrocks"] = kvrocks_server(setting, "--wait", "2")
+    return peers
+
+
+def time_neap(setting: Setting) -> tuple[Speeds, Figures]:
+    progress("Neap")
+    with neap_server(setting, TENANTS) as (cluster, server):
+        alone = neap_alone(cluster, server)
+        return server.time_all(), alone
 
 
 def time_peers(setting: Setting) -> dict[str, Speeds]:
     peers = {}
-    if VALKEY:
-        progress("Valkey")
-        flags = {"appendonly": "yes", "appendfsync": "always",
-                 "client-output-buffer-limit": "replica 0 0 0"}
-        peers["Valkey"] = time_peer(setting, lambda own: running_valkey(own, 2, flags),
-                                    ["--wait", "2", "--wait-synced"], "io-threads", [1, 2, 3])
-    if KVROCKS:
-        progress("Kvrocks")
-        peers["Kvrocks"] = time_peer(setting, lambda own: running_kvrocks(own, 2, {"workers": 32}),
-                                     ["--wait", "2"], "workers", [4, 32, 96])
+    for name, starting in durable_peers(setting).items():
+        progress(name)
+        with starting as server:
+            peers[name] = server.time_all()
     return peers
 
 
