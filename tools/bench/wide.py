@@ -200,17 +200,22 @@ def peer_server(setting: Setting, start: Callable[[Setting], Running], wait_flag
                 servers.enter_context(start(replace(setting, port=setting.port + 10 * number)))
                 for number in range(LEADERS)]
         addresses = [leader.address for leader in leaders]
+        choices = tunings(leaders, threads_setting, thread_counts)
+        choices[len(choices) // 2]()  # For the fill.
         yield Server(setting, [pid for one in leaders for pid in [one.pid, *one.replica_pids]],
                      lambda *flags: running_load(setting, addresses, *wait_flags, *flags),
-                     tunings(leaders, threads_setting, thread_counts), trickles)
+                     choices, trickles)
 
 
 Starting = contextlib.AbstractContextManager[Server]
 
 
 def kvrocks_server(setting: Setting, *wait_flags: str) -> Starting:
-    return peer_server(setting, lambda own: running_kvrocks(own, 2, {"workers": 32}),
-                       list(wait_flags), "workers", [4, 32, 96])
+    # A worker that is taken away stops within a minute, and no longer hears the replicas that it
+    # accepted. Every WAIT then runs to its limit. So they connect while there are the fewest.
+    counts = [4, 32, 96]
+    return peer_server(setting, lambda own: running_kvrocks(own, 2, {"workers": min(counts)}),
+                       list(wait_flags), "workers", counts)
 
 
 def durable_peers(setting: Setting) -> dict[str, Starting]:
