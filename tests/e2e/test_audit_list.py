@@ -16,7 +16,7 @@ def exists(test):
 
 
 def test_every_promise_has_a_case_or_a_test():
-    assert len(PROMISES) == 179
+    assert len(PROMISES) == 193
     assert [name for name, one in PROMISES.items() if not one.cases and not one.tests] == []
 
 

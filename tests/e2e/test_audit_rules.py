@@ -8,6 +8,7 @@ SHOWN = dict(interval_s=9, slice_bytes=8, compression="none", max_bytes=7, max_o
              phases={"a": 0.5}, families=[dict(name="a", default_ttl_s=1, max_ttl_s=2)])
 READS = dict(struck=True, wrong=[]), dict(wrong=[[["GET", "k"], "old"]])
 REFUSED = dict(reply=TRYAGAIN, astray=[0]), dict(astray=[1])
+SAME_KEYS = dict(keys=9, differing=[]), dict(differing=["0/k"])
 UNCHANGED = dict(code=1, before=["a"], after=["a"]), dict(code=0), dict(after=["a", "b"])
 
 
@@ -99,6 +100,21 @@ SAMPLES = {
     "status and doctor beside a dead host": (dict(status=0, doctor=1),
                                              dict(status=1), dict(doctor=0)),
     "metrics": (dict(tenants=["acme"], text="neap_up 1"), dict(text='neap_up{db="acme"} 1')),
+    "a database from the start": SAME_KEYS,
+    "every type through a split": SAME_KEYS,
+    "a rewind to before a split": SAME_KEYS,
+    "every type through an undo": SAME_KEYS,
+    "an export in Redis": SAME_KEYS,
+    "an import to partitions": SAME_KEYS,
+    "a dropped database restored": SAME_KEYS,
+    "keys of two slots": (dict(replies=[{"err": "CROSSSLOT"}], changed=False),
+                          dict(replies=["OK"]), dict(replies=[ERROR]), dict(changed=True)),
+    "settings through a rewind": (dict(before=["id", 3], after=["id", 3]), dict(after=["id", 1])),
+    "a damaged file": (dict(code=1, created=False), dict(code=0), dict(created=True)),
+    "a purge beside an export and the archive": (dict(copies=["a", "b"], printed="a b"),
+                                                 dict(printed="a")),
+    "damaged objects": (dict(damaged=2, code=1, named=True, created=False),
+                        dict(code=0), dict(named=False), dict(created=True)),
     "log lines": (dict(lines=['{"level":"info"}']), dict(lines=['{"level":'])),
 }
 

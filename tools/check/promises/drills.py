@@ -1,33 +1,24 @@
 """One fault at a time, under load, for the promises that say how service goes on through that
 fault."""
-import concurrent.futures
 import contextlib
 import random
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any
+from collections.abc import Iterator, Sequence
+from typing import Any
 
 from . import sweeper, tenants, wire
 from .chores import Operator
 from .faults import Deck, Fault
-from .fleet import FAIL, LAG, READ, STALL, SYNC, TWO_DISKS, WRITE, Fleet, until
+from .fleet import FAIL, LAG, READ, STALL, SYNC, TWO_DISKS, WRITE, Fleet, side_by_side, until
 from .record import Pen
+from .stage import DATABASES, Stage
 from .wire import ETCD, HOSTS, NODES, WORKERS, Command
 
-if TYPE_CHECKING:
-    from .trial import Trial
-
-DATABASES = list(tenants.TENANTS)
 INSPECTING = [["status"], ["db", "list"], ["db", "show", "hot"], ["host", "list"], ["pool", "show"],
               ["purges"]]
 PROBES = [["SET", "probe", "x"], ["HSET", "probe:hash", "f", "x"]]
-
-
-def side_by_side(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
-    with concurrent.futures.ThreadPoolExecutor(max(1, len(items))) as pool:
-        return list(pool.map(function, items))
 
 
 def try_write(
@@ -46,7 +37,7 @@ def try_write(
 
 
 class Drills(Deck):
-    def __init__(self, trial: "Trial") -> None:
+    def __init__(self, trial: Stage) -> None:
         self.trial, self.fleet, self.pen, self.levers = trial, trial.fleet, trial.pen, trial.levers
 
     def _primary(self, chance: random.Random) -> str:

@@ -3,6 +3,7 @@ them fail.
 
 This runs inside the namespaces that __main__.py makes, so its mounts, links, firewall rules and
 processes all end with it. """
+import concurrent.futures
 import contextlib
 import glob
 import json
@@ -46,6 +47,11 @@ def until(attempt: Callable[..., Any], seconds: float, pause: float = 0.1) -> An
     while not (result := attempt()) and time.time() < end:
         time.sleep(pause)
     return result
+
+
+def side_by_side(function: Callable[[Any], Any], items: Sequence[Any]) -> list[Any]:
+    with concurrent.futures.ThreadPoolExecutor(max(1, len(items))) as pool:
+        return list(pool.map(function, items))
 
 
 class Knobs:

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from . import record, saved_list, wire
 from .saved_list import Promise
-from .verdicts import at_rest, operating, replies
+from .verdicts import at_rest, operating, replies, round_trips
 from .verdicts.answers import counters, expiry, histories, messages
 from .verdicts.billing import bills
 from .verdicts.copies import claims_of_the_archive, erasure, moments
@@ -18,7 +18,7 @@ from .verdicts.purging import purging
 from .verdicts.rewrites import phases, retries, rewrites, schedule
 from .verdicts.service import rest, service
 
-RULES = replies.RULES | operating.RULES | at_rest.RULES
+RULES = replies.RULES | operating.RULES | at_rest.RULES | round_trips.RULES
 
 
 def observations(hearing: Hearing) -> None:

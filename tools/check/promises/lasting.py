@@ -14,8 +14,9 @@ from collections.abc import Iterator
 from subprocess import DEVNULL
 
 from . import tenants, wire
-from .drills import DATABASES, Drills, side_by_side, try_write
-from .fleet import FAIL, READ, STALL, SYNC, SYNC_FOLDER, TWO_DISKS, WRITE, until
+from .drills import Drills, try_write
+from .fleet import FAIL, READ, STALL, SYNC, SYNC_FOLDER, TWO_DISKS, WRITE, side_by_side, until
+from .stage import DATABASES
 from .wire import HOSTS
 from .witness import Witness
 

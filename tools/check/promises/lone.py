@@ -6,22 +6,19 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from . import tenants, wire
 from .fleet import STALL, SYNC_FOLDER, Knobs, drop_unsynced
 from .local import Local
+from .stage import Stage
 from .wire import LONE
-
-if TYPE_CHECKING:
-    from .trial import Trial
 
 ROUNDS = 4
 PAIR = ("host-0", "host-1")
 
 
 class Lone:
-    def __init__(self, trial: "Trial") -> None:
+    def __init__(self, trial: Stage) -> None:
         self.trial, self.pen, self.chance = trial, trial.pen, trial.chance_for(LONE)
         self.cluster = Local(trial.options.neap, f"{trial.fleet.scratch}/{LONE}")
         self.knobs = {host: Knobs(f"{trial.fleet.scratch}/{LONE}-{host}.knobs", sync_us=1500)

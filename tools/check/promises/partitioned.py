@@ -10,6 +10,7 @@ from .fleet import Fleet
 from .record import Event, Flag, Pen
 
 DB = "spread"
+HALVES = "halves"  # It has the same load, in the drill of splitting.py.
 FIRST_PARTITIONS, MOST_PARTITIONS = 2, 8
 RING = [f"ring:{number:02}" for number in range(16)]
 STILL_FAMILY, STILL = 2, [f"still:{number:03}" for number in range(400)]

@@ -6,7 +6,8 @@ import time
 
 from . import tenants, wire
 from .aims import AtPrimaries
-from .drills import Drills, side_by_side
+from .drills import Drills
+from .fleet import side_by_side
 
 COUNTS = {f"replicas{count}": count for count in (2, 4, 5)}
 

@@ -15,8 +15,9 @@ from subprocess import DEVNULL
 from typing import Any
 
 from . import wire
-from .drills import DATABASES, Drills, side_by_side, try_write
-from .fleet import until
+from .drills import Drills, try_write
+from .fleet import side_by_side, until
+from .stage import DATABASES
 from .wire import ETCD, HOSTS, TWIN, WORKERS
 from .witness import Witness
 

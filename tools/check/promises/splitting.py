@@ -8,7 +8,7 @@ from . import partitioned, tenants, wire
 from .aims import AtPrimaries
 from .drills import Drills
 
-DB = "halves"
+DB = partitioned.HALVES
 FAULTS = 4
 SPLIT_S = 0.4  # About how long one takes, so that a fault may meet any of its steps.
 

@@ -145,11 +145,19 @@ def expire(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
                 pen("look", db=db, key=looked_at, **seen)
 
 
+_all_published: dict[str, threading.Event] = {}
+
+
+def all_published(db: str) -> threading.Event:
+    """Set once the last `PUBLISH` has ended, which may be seconds after the load is stopped."""
+    return _all_published.setdefault(db, threading.Event())
+
+
 def publish(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
     roamer = wire.Roamer(db, chance=chance, stay=20)
     for number in itertools.count():
         if stop.wait(0.06):
-            return
+            return all_published(db).set()
         if (asked := roamer.ask("PUBLISH", "news", number))["host"]:
             pen("published", db=db, number=number, **asked)
 
@@ -158,7 +166,7 @@ def subscribe(db: str, chance: random.Random, pen: Pen, stop: Flag) -> None:
     """Stays on one host for as long as the connection lasts, and a little past the last message."""
 
     def nudge(link: wire.Link) -> None:
-        stop.wait()
+        all_published(db).wait()
         time.sleep(2.1)
         with contextlib.suppress(OSError):
             link.send(["PING"])

@@ -13,15 +13,11 @@ from collections.abc import Callable, Iterator, Sequence
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from . import (cells, chores, drills, edits, faults, live_import, partitioned, record, splitting,
-               steady, sweeper, tenants, wire)
+from . import drills, faults, live_import, partitioned, splitting, steady, sweeper, tenants, wire
 from .aims import AtJobs, AtPrimaries
-from .at_rest import list_and_count
-from .billing import Billing
-from .copies import Copies
 from .drills import Drills
 from .false_claims import FalseClaims
-from .fleet import RESTLESS, Fleet, shell, until
+from .fleet import RESTLESS, shell, side_by_side, until
 from .lasting import Lasting
 from .ledgers import LEDGERS, PARTITIONED, Ledgers
 from .lone import Lone
@@ -31,16 +27,13 @@ from .operating import Operating
 from .replica_counts import ReplicaCounts
 from .replies import Replies
 from .rewinds import Rewinds
+from .round_trips import RoundTrips
 from .safeguards import Safeguards
+from .stage import DATABASES, Stage, Stuck
 from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
 
-DATABASES = list(tenants.TENANTS)
 DEADLINE_S = 1.05 * tenants.INTERVAL_S + 5
-
-
-class Stuck(Exception):
-    """The cluster did not recover, so the trial can't go on."""
 
 
 def dealer(
@@ -52,59 +45,14 @@ def dealer(
         yield from random.Random(f"{seed} {deal}").sample(deck, len(deck))
 
 
-class Trial:
-    REPLACE_AFTER_S = 6
-
+class Trial(Stage):
     def __init__(self, options: argparse.Namespace, scratch: str, logs: str) -> None:
-        self.options, self.seed, self.pen = options, options.seed, record.Pen(scratch)
-        self.chance = self.chance_for("trial")
-        self.shown: dict[str, Any] = {}
-        memory, sync_us = self.chance.choice(("8MiB", "32MiB", "256MiB")), self.chance.choice(
-            (100, 500, 1500)
-        )
-        self.intervals = {db: tenant.interval_s for db, tenant in tenants.TENANTS.items()}
-        if options.crowded:
-            self.intervals["sliced"] = tenants.INTERVAL_S
-        self.pen(
-            "trial",
-            seed=self.seed,
-            interval=tenants.INTERVAL_S,
-            intervals=self.intervals,
-            program=options.neap,
-            memory=memory,
-            sync_us=sync_us,
-        )
-        self.fleet = Fleet(options.neap, scratch, logs, self.pen, memory, sync_us,
-                           options.upgrade_from)
-        self.stop_load, self.stop_sweeps, self.urgent = (multiprocessing.Event() for _ in range(3))
-        self.levers, self.operator = faults.Levers(self.fleet, self.pen), chores.Operator(
-            self.fleet, self.pen, self.urgent
-        )
-        self.damage = faults.Damage(self.levers)
-        self.copies, self.billing = Copies(self.operator), Billing(self.fleet, self.pen)
-        # The last release has no partitions.
-        self.partitioned = None if options.upgrade_from else partitioned.Partitioned(self.operator)
-        self.databases = DATABASES + [partitioned.DB] * bool(self.partitioned)
+        super().__init__(options, scratch, logs)
         self.ledgers = Ledgers(self.operator, self.copies)
         self.live_import = live_import.LiveImport(self.operator)
-        self.later_databases: list[str] = []  # They have clients of their own.
         self.stop_ledgers = threading.Event()
         self.later_load: list[threading.Thread] = []
-
-    def chance_for(self, *purpose: Any) -> random.Random:
-        """What one step draws does not depend on how the others turned out."""
-        return random.Random(f"{self.seed} {purpose}")
-
-    def thread(self, function: Any, *arguments: Any) -> threading.Thread:
-        def guarded() -> None:
-            try:
-                function(*arguments)
-            except Exception:
-                self.pen("mishap", text=traceback.format_exc())
-                traceback.print_exc()
-
-        (thread := threading.Thread(target=guarded, daemon=True)).start()
-        return thread
+        self.round_trips = RoundTrips(self)
 
     def run(self) -> None:
         self.set_up()
@@ -145,13 +93,15 @@ class Trial:
                 self.use_the_new_format()
             self.drills([drills.Drills], self.options.drills)
             self.drills([Mixups, WaysOut, Lasting], self.options.aimed)
-            self.each_once([Safeguards, FalseClaims, ReplicaCounts, OldMembers])
+            self.each_once(Safeguards(self), FalseClaims(self), ReplicaCounts(self),
+                           OldMembers(self))
             finishing = self.options.upgrade_from and self.thread(self.finish_the_upgrade)
             self.storm()
             if finishing:
                 finishing.join()
             self.fleet.ask("pool", "set", "--worker-rate", "0")
-            self.each_once([Replies, Operating, splitting.Splitting])
+            self.each_once(Replies(self), Operating(self), splitting.Splitting(self),
+                           self.round_trips)
             self.calm(load, sweeps)
             for thread in beside:  # The new site takes their ports.
                 thread.join()
@@ -207,6 +157,7 @@ class Trial:
             tenants.prepare(db)
         if self.partitioned:
             self.partitioned.create()
+        self.round_trips.veteran.create(self.chance_for("veteran"))
         self.recover("the start", time.time())
 
     def count_desks(self) -> None:
@@ -222,97 +173,6 @@ class Trial:
                         "count", what=what, n=int(now - last[host] if now >= last[host] else now)
                     )
                     last[host] = now
-
-    def recover(self, after: str, ended: float, victim: str | None = None,
-                databases: Sequence[str] = ()) -> None:
-        """Notes how long after `ended` each database takes a write, and waits until all have every
-        copy, undamaged."""
-
-        def first_write(db: str) -> Any:
-            probes = [["SET", "probe", "x"], ["GET", "00000"]]
-            probes += [["DELRANGE", "probe", "probe~"]] * (db in (partitioned.DB, splitting.DB))
-            return wire.Roamer(db, timeouts=(2,)).insist(probes, 23) and time.time() - ended
-
-        databases = databases or self.databases
-        for db, seconds in zip(databases, drills.side_by_side(first_write, databases)):
-            shown = {} if seconds else self.fleet.ask("db", "show", db) or {}
-            self.pen(
-                "recovery",
-                db=db,
-                after=after,
-                t0=ended,
-                seconds=seconds,
-                victim=victim,
-                in_sync=shown.get("in_sync"),
-                why=shown.get("why_unavailable"),
-            )
-            if not seconds:
-                self.pen.say(
-                    f"!! {db} does not serve: {shown.get('why_unavailable')}; in sync:"
-                    f" {shown.get('in_sync')}"
-                )
-                self.pen("diagnosis", db=db, shown=shown, why=self.fleet.ask("why", db))
-                code, _, complaint = self.fleet.neap(
-                    "db", "accept-loss", db, "--yes", "--timeout", "20s"
-                )
-                self.pen.say(f"`db accept-loss` exits {code}: {complaint}")
-                if code != 0:
-                    for (
-                        undo
-                    ) in (
-                        self.damage.undos
-                    ):  # No operator could do this, but it lets the trial go on.
-                        undo()
-                    first_write(db)
-        for host in HOSTS:
-            if self.fleet.deaths(host) >= 2 and until(lambda: self.fleet.ready(host), 5):
-                with self.levers.stopped(
-                    host
-                ):  # Or it would be kept from leading for up to 40 s, and nothing would settle.
-                    pass
-                until(lambda: self.fleet.ready(host), 10)
-        self.pen("serving")
-
-    def settle(self, verify: bool) -> None:
-        problems: list[Any] = []
-        databases = self.databases + self.later_databases
-
-        def whole() -> bool:
-            self.shown = {one["name"]: one for one in self.fleet.ask("db", "list") or []}
-            return all(
-                self.shown.get(db, {}).get("state") == "serving" for db in databases
-            ) and all(map(self.fleet.ready, HOSTS))
-
-        def sound() -> bool:
-            nonlocal problems
-            problems = [
-                one[1:]
-                for one in drills.side_by_side(
-                    lambda db: self.fleet.neap("db", "verify", db), databases
-                )
-                if one[0] != 0
-            ]
-            return not problems
-
-        settled = until(lambda: whole() and (not verify or sound()), 90, 0.2)
-        states = {
-            db: (one["state"], one["in_sync"])
-            for db, one in self.shown.items()
-            if one["state"] != "serving"
-        }
-        self.pen.probe(
-            "S14",
-            settled,
-            f"within 90 s every copy is back in sync and passes `db verify`: {states} {problems}",
-        )
-        if not settled:
-            self.pen(
-                "diagnosis",
-                why=[self.fleet.ask("why", db) for db in states],
-                doctor=self.fleet.neap("doctor")[1],
-            )
-            raise Stuck(states)
-        self.pen("settled")
 
     def give_up_wiped_folders(self) -> None:
         """As docs/disks.md says, or `purged_through` would be unknown for the rest of the trial.
@@ -342,8 +202,8 @@ class Trial:
             drill(self.chance_for("drill", number))
             self.recover(drill.__name__, time.time())
 
-    def each_once(self, kinds: Sequence[type[Drills]]) -> None:
-        for drill in (drill for kind in kinds for drill in kind(self).deck()):
+    def each_once(self, *kinds: Drills) -> None:
+        for drill in (drill for kind in kinds for drill in kind.deck()):
             if not self.options.only or drill.__name__ in self.options.only:
                 self.pen.say(f"drill: {drill.__name__}")
                 drill(self.chance_for("drill", drill.__name__))
@@ -492,60 +352,16 @@ class Trial:
         if self.partitioned:
             self.count_partitions(partitioned.DB, self.partitioned.partitions)
 
-    def count_partitions(self, db: str, wanted: int) -> None:
-        count = len((self.fleet.ask("db", "show", db) or {}).get("partitions", ()))
-        self.pen.probe("W45", count == wanted, f"{db} has {count} of {wanted} partitions")
-        self.pen("count", what=f"partitions of {db} at the end", n=count)
-
     def lose_power_and_read_back(self) -> None:
         names, lost_at = {one["name"] for one in self.fleet.ask("db", "list")}, time.time()
         with self.levers.killed(NODES, "power loss of all", self.chance):
             self.stop_ledgers.set()
             self.ledgers.restore_the_site(lost_at, names)
         self.recover("the last power loss", time.time())
-        drills.side_by_side(self.read_back, self.databases)
+        side_by_side(self.read_back, self.databases)
         self.ledgers.read_back()
         self.live_import.compare(self.chance)
         self.settle(verify=True)
-
-    def read_back(self, db: str, spread: bool = False) -> None:
-        """Every cell that there has been, the counter, the cold rows, and a SCAN of it all."""
-        ages = range(int(time.time() - self.pen.began) + 1)
-        names = (
-            {cells.hot_cell(slot, age) for slot in range(cells.SLOTS) for age in ages}
-            | set(map(cells.large_cell, ages))
-            | {"whole"}
-        )
-        if spread := spread or db == partitioned.DB:
-            names = set(map(partitioned.tagged, names))
-        roamer = wire.Roamer(db)
-        for cell in map(cells.Cell, sorted(names)) if db != "quiet" else ():
-
-            def read() -> bool:
-                op = dict(cell=cell.name, form="multi", cmds=cell.dump())
-                if (link := roamer.connected()) and not cells.perform(
-                    link, db, [op], self.pen, final=True
-                ):
-                    roamer.leave()
-                return op.get("out") == "ok" and not any(
-                    wire.outcome(one) != "ok" for one in op["reply"]
-                )
-
-            if not until(read, 20):
-                return self.pen.probe("B1", False, f"{cell.name} of {db} can't be read at the end")
-        if db in edits.DATABASES:
-            edits.read_back(db, self.pen)
-        self.pen("tick", db=db, final=True, **roamer.ask("INCR", "tick"))
-        self.pen.probe(
-            "B1",
-            (wrong := (partitioned if spread else tenants).cold_rows_are_right(db)) == [0],
-            f"wrong cold rows in {db} at the end: {wrong}",
-        )
-        with wire.Link(self.chance.choice(wire.hosts_of(db)), db) as link:
-            until(lambda: list_and_count(link, self.pen), 20)
-        asked = time.time()
-        if shown := self.fleet.ask("db", "show", db):
-            sweeper.note_claim(self.pen, shown, asked, "db show")
 
 
 def main(options: argparse.Namespace) -> None:
