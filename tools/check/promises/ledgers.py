@@ -69,16 +69,18 @@ class Ledgers:
             chance, "db", "set", PARTITIONED, "--partitions", str(self.partitions), "--yes")
 
     def restore_a_ledger(self, chance: random.Random) -> None:
-        self._restore(ORDINARY, chance)
+        self._restore_the_recent_past(ORDINARY, chance)
 
     def restore_partitions(self, chance: random.Random) -> None:
-        self._restore(PARTITIONED, chance)
+        self._restore_the_recent_past(PARTITIONED, chance)
 
-    def _restore(self, source: str, chance: random.Random) -> None:
-        if not self.archived_since:
-            return
-        began, copy = time.time(), f"{source}.{next(self.operator.serial)}"
-        at = chance.uniform(max(self.archived_since, began - LONGEST_AGO_S), began)
+    def _restore_the_recent_past(self, source: str, chance: random.Random) -> None:
+        if self.archived_since:
+            earliest = max(self.archived_since, (now := time.time()) - LONGEST_AGO_S)
+            self.restore(source, chance, chance.uniform(earliest, now))
+
+    def restore(self, source: str, chance: random.Random, at: float) -> None:
+        copy = f"{source}.{next(self.operator.serial)}"
         if printed := self.copies.restore(chance, source, copy, at):
             self.pen("ledger restored", db=copy, source=source, at=at, moment=printed["moment"],
                      marks_every=EVERY_S if LEDGERS[source] else None, numbers=self.read(copy))

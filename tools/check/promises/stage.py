@@ -14,6 +14,7 @@ from .at_rest import list_and_count
 from .billing import Billing
 from .copies import Copies
 from .fleet import Fleet, side_by_side, until
+from .ledgers import Ledgers
 from .wire import HOSTS
 
 DATABASES = list(tenants.TENANTS)
@@ -56,6 +57,7 @@ class Stage:
         # The last release has no partitions.
         self.partitioned = None if options.upgrade_from else partitioned.Partitioned(self.operator)
         self.databases = DATABASES + [partitioned.DB] * bool(self.partitioned)
+        self.ledgers = Ledgers(self.operator, self.copies)
         self.later_databases: list[str] = []  # They have clients of their own.
 
     def chance_for(self, *purpose: Any) -> random.Random:

@@ -19,7 +19,7 @@ from .drills import Drills
 from .false_claims import FalseClaims
 from .fleet import RESTLESS, shell, side_by_side, until
 from .lasting import Lasting
-from .ledgers import LEDGERS, PARTITIONED, Ledgers
+from .ledgers import LEDGERS, PARTITIONED
 from .lone import Lone
 from .mixups import Mixups
 from .old_members import OldMembers
@@ -30,6 +30,7 @@ from .rewinds import Rewinds
 from .round_trips import RoundTrips
 from .safeguards import Safeguards
 from .stage import DATABASES, Stage, Stuck
+from .standstill import Standstill
 from .ways_out import WaysOut
 from .wire import HOSTS, NODES, WORKERS
 
@@ -48,7 +49,6 @@ def dealer(
 class Trial(Stage):
     def __init__(self, options: argparse.Namespace, scratch: str, logs: str) -> None:
         super().__init__(options, scratch, logs)
-        self.ledgers = Ledgers(self.operator, self.copies)
         self.live_import = live_import.LiveImport(self.operator)
         self.stop_ledgers = threading.Event()
         self.later_load: list[threading.Thread] = []
@@ -101,7 +101,7 @@ class Trial(Stage):
                 finishing.join()
             self.fleet.ask("pool", "set", "--worker-rate", "0")
             self.each_once(Replies(self), Operating(self), splitting.Splitting(self),
-                           self.round_trips)
+                           self.round_trips, Standstill(self))
             self.calm(load, sweeps)
             for thread in beside:  # The new site takes their ports.
                 thread.join()

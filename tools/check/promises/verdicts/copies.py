@@ -24,8 +24,7 @@ def moments(hearing: Hearing) -> None:
         if begin - MOMENT_SLACK_S <= moment <= end + MOMENT_SLACK_S:
             hearing.checked("C11", "moments")
             begin, end = moment - MOMENT_SLACK_S, moment + MOMENT_SLACK_S
-        elif any(hearing.faults_during(begin, end, kind)
-                 for kind in ("wrong clock", "machine paused")):
+        elif hearing.faults_during(begin, end, "wrong clock"):
             hearing.checked("C11", "moments that a wrong clock misdated")
         else:
             hearing.broken("C11", f"{about}, but its counter is from between "

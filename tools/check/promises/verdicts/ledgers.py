@@ -36,8 +36,7 @@ def judge_time(hearing: Hearing, copy: Event, last_sent: float, first_lacking: f
     span = min(last_sent, moment), max(first_lacking, at)
     if moment > at + 1e-3 or abs(moment - promised) > MOMENT_SLACK_S:
         hearing.broken("C14", about)
-    elif not (true and recent) and any(hearing.faults_during(*span, kind)
-                                       for kind in ("wrong clock", "machine paused")):
+    elif not (true and recent) and hearing.faults_during(*span, "wrong clock"):
         hearing.checked("C14", "restores that a wrong clock misdated")
     elif not true:
         hearing.broken("C14", about)
