@@ -37,7 +37,7 @@ def all_ready(cluster):
 
 def all_up(cluster):
     """Hosts are ready as soon as etcd has a quorum, which is before its last member is up."""
-    return all_ready(cluster) and all(member["up"] for member in cluster.json("status")["etcd"])
+    return all_ready(cluster) and {one["up"] for one in cluster.json("status")["etcd"]} == {True}
 
 
 def test_machines_set_up_by_init_form_a_cluster_that_can_grow(tmp_path, port):

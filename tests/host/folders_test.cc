@@ -453,6 +453,32 @@ TEST_F(Folders, OneThatFailsShouldNotStopTwoReplicasWhileTheOnlyOtherHostDrains)
   cluster.ExpectFilled(1, kKeys, "acme");
 }
 
+// A host that could not open a folder takes no replica, since that folder may hold a copy of it.
+// It tries the folder again only when it restarts.
+TEST_F(Folders, NorWhileThatHostDoesWithoutAFolderThatWorksAgain) {
+  cluster.Change([](catalog::Database& record) { record.wanted = {"host-1", "host-0"}; });
+  ASSERT_TRUE(cluster.Settle());
+  const auto restart_other = [&] {
+    cluster.machine(2).Kill();
+    cluster.Start(2, cluster.OptionsOf(2), {0, 1});
+    world.RunFor(15s);
+  };
+  restart_other();
+  Break(cluster.machine(2).disk(1));
+  restart_other();
+  cluster.machine(2).disk(1).conditions() = {};
+  disk(0).RemoveAll("");
+  world.RunFor(1min);
+  const std::string reply = cluster.Do(1, {"SET", "k", "v"});
+  EXPECT_THAT(reply, testing::AnyOf("OK", HasSubstr("waiting for host-0")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "OK") << "bug 29.1", "bug 29.1");
+
+  restart_other();
+  world.RunFor(20s);
+  EXPECT_EQ(cluster.Do(1, {"SET", "k", "v"}), "OK");
+  cluster.ExpectFilled(1, kKeys, "acme");
+}
+
 TEST_F(Folders, ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll) {
   Restart({0, 1, 2});
   cluster.machine(0).Kill();
