@@ -8,10 +8,15 @@
 
 #include <array>
 
+#include "io/dated.h"
 #include "os/annex.h"
 
 namespace neap::os {
 namespace {
+
+// A shorter wait in line is not noted, and a longer one is remembered for this long.
+constexpr Duration kLeastLine = 20ms;
+constexpr Duration kLineMemory = 500ms;
 
 // The most that one connection is served in one turn of the loop.
 constexpr std::size_t kReadBytes = 256 * kKiB;
@@ -72,7 +77,7 @@ Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
 
 // The user's hold on a connection. Letting go moves the connection to Shared::closing, which it
 // leaves only from a timer. So it always outlives the callback that let go of it.
-class Connection::Handle final : public io::Stream {
+class Connection::Handle final : public io::Stream, public io::Dated {
  public:
   Handle(Shared& shared, std::unique_ptr<Guard> guard)
       : home(&shared), connection(owner.emplace_back(shared, std::move(guard))) {}
@@ -114,6 +119,15 @@ class Connection::Handle final : public io::Stream {
   [[nodiscard]] bool hung_up() const override {
     pollfd asked{.fd = accepted, .events = POLLRDHUP};
     return poll(&asked, 1, 0) > 0;
+  }
+  // The kernel dates only the last data, which may be a later command or the farewell of TLS.
+  [[nodiscard]] Uptime CameAt(Uptime read_at, Uptime now) const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    getsockopt(accepted, IPPROTO_TCP, TCP_INFO, &info, &size);
+    const bool lined = connection.lined_at_.load() + kLineMemory > read_at;
+    return std::min(now - Duration(info.tcpi_last_data_recv * 1ms),
+                    read_at - (lined ? connection.lined_for_.load() : Duration::zero()));
   }
   void Abort() override { connection.Break(FromErrno(ECONNABORTED)); }
   void Detach() override { connection.Leave(); }
@@ -307,6 +321,7 @@ void Connection::Receive() {
   const ssize_t count =
       recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
   if (count > 0) {
+    if (shared_->runtime.line() >= kLeastLine) NoteLine();
     const std::string_view wire(room.data(), count);
     return off_loop ? QueueHandshakeStep(wire) : Deliver(wire);
   }
@@ -354,6 +369,12 @@ void Connection::Deliver(std::string_view wire) {
   std::string reply;
   const Result<std::string_view> plain = guard_ ? Unwrap(wire, reply) : wire;
   OnUnwrapped(plain, std::move(reply));
+}
+
+void Connection::NoteLine() {
+  const Uptime now = shared_->runtime.Now();
+  const bool recent = lined_at_.exchange(now) + kLineMemory > now;
+  lined_for_ = std::max(shared_->runtime.line(), recent ? lined_for_.load() : Duration::zero());
 }
 
 void Connection::OnUnwrapped(const Result<std::string_view>& plain, std::string reply) {

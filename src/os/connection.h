@@ -2,6 +2,7 @@
 // one send: the socket is watched level-triggered, so nothing is read or armed on speculation.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <optional>
@@ -66,6 +67,7 @@ class Connection final : Runtime::Wakeup {
   void Attach(Descriptor socket);
   void OnConnected();
   void OnEstablished();
+  void NoteLine();
   void OnEvents(std::uint32_t events);
   [[nodiscard]] bool receiving() const;
   void UpdateWatch();
@@ -106,7 +108,10 @@ class Connection final : Runtime::Wakeup {
   bool had_to_wait_ = false;
   bool said_farewell_ = false;
   bool lingers_ = false;
-  bool wasteful_ = false;       // Its last read was.
+  bool wasteful_ = false;  // Its last read was.
+  // When data last waited in line, and the longest that it had of late. Any loop may read them.
+  std::atomic<Uptime> lined_at_{};
+  std::atomic<Duration> lined_for_{};
   std::optional<Error> ended_;  // Why nothing more will arrive.
   std::optional<std::list<Connection>::iterator> closing_;
 

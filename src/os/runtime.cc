@@ -212,6 +212,7 @@ void Runtime::Turn() {
   if (count < 0) return;
 
   const Uptime began = Now();
+  MeasureLine(count, began);
   Handle(count);
   if (std::cmp_equal(count, events_.size())) Handle(ReadUrgentEvents());
   // Only now, so that these requests are all run and then all answered. Waking a thread costs more
@@ -224,6 +225,18 @@ void Runtime::Turn() {
   timers_.RunDue(now);
   timers_.RunImmediate();
   turn_times_.Add(Now() - began);
+}
+
+// One that is served goes to the back. So when it comes up again, those behind it joined later.
+void Runtime::MeasureLine(int count, Uptime now) {
+  Uptime since = std::exchange(line_since_, std::nullopt).value_or(now);
+  line_ = now - since;
+  if (std::cmp_less(count, events_.size())) return;
+  for (const epoll_event& event : events_) {
+    auto* const watch = static_cast<Watch*>(event.data.ptr);
+    if (watch != nullptr) since = std::max(since, std::exchange(watch->joined_line_, now));
+  }
+  line_since_ = since;
 }
 
 void Runtime::Handle(int count) {

@@ -11,6 +11,7 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -55,6 +56,7 @@ class Watch : public internal::Linked {
   Runtime& runtime_;
   int descriptor_;
   std::uint32_t wanted_ = 0;
+  Uptime joined_line_{};  // At the earliest.
   Callback callback_;
 };
 
@@ -126,6 +128,8 @@ class Runtime final : public io::Runtime {
 
   // From each wake-up until the loop next asks for events.
   [[nodiscard]] const Histogram& turn_times() const { return turn_times_; }
+  // The longest that this turn's descriptors may have waited in line.
+  [[nodiscard]] Duration line() const { return line_; }
 
   // Other threads may use only these three. Post has the loop call `callback`, and is the other two
   // together.
@@ -147,6 +151,7 @@ class Runtime final : public io::Runtime {
   friend class Watch;
 
   void Turn();
+  void MeasureLine(int count, Uptime now);
   void Handle(int count);
   int ReadUrgentEvents();
   void MakeWakeups();
@@ -165,6 +170,8 @@ class Runtime final : public io::Runtime {
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> unhandled_;
   internal::LinkedList<Watch> urgent_;
+  std::optional<Uptime> line_since_;  // All that are still in line joined it later.
+  Duration line_{};
   std::list<ThreadPool> pools_;
   std::list<Runtime> loops_;
   Timers timers_;

@@ -94,7 +94,9 @@ void Attendance::OnEnd() {
 
 Uptime Attendance::waiting_since() {
   lost_time_ = std::max(lost_time_, stalls_.Ended());
-  const Uptime since = since_ - kLeastStall - stalls_.Uncounted(since_);
+  if (ended_ && !came_at_) came_at_ = dates_.CameAt(since_, runtime_.Now());
+  const Uptime since =
+      std::min(since_ - stalls_.Uncounted(since_), came_at_.value_or(since_)) - kLeastStall;
   return since_ < lost_time_ + kBacklog ? std::min(since, lost_time_ - kHeldUp) : since;
 }
 

@@ -10,6 +10,7 @@
 
 #include <vector>
 
+#include "io/dated.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
@@ -52,8 +53,8 @@ class Stalls {
 // Of one connection.
 class Attendance final : public Caller {
  public:
-  Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
-      : runtime_(runtime), stalls_(stalls), stream_(stream) {}
+  Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream, const io::Dated& dates)
+      : runtime_(runtime), stalls_(stalls), stream_(stream), dates_(dates) {}
 
   // It has answered all that it can, and waits for input.
   void OnIdle();
@@ -94,10 +95,13 @@ class Attendance final : public Caller {
   io::Runtime& runtime_;
   Stalls& stalls_;
   const io::Stream& stream_;
+  const io::Dated& dates_;
   Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
   Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
   Uptime last_input_ = since_;
   std::optional<Uptime> idle_since_;
+  std::optional<Uptime>
+      came_at_;  // Its input, by the stream. That is asked only once it has ended.
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.
   bool replied_after_end_ = false;  // The last surely did.

@@ -70,7 +70,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   RequestParser parser_;
   Session session_;
   std::unique_ptr<Lendable> stream_;
-  Attendance attendance_{commons_.runtime, commons_.stalls, *stream_};
+  Attendance attendance_{commons_.runtime, commons_.stalls, *stream_, *stream_};
   tenancy::Backlog backlog_{commons_.arrears};
   std::uint64_t commands_ = 0;  // Since it last awaited input.
 

@@ -96,6 +96,11 @@ std::size_t Lendable::untaken_bytes() const {
   return stream_ ? stream_->untaken_bytes() : held_bytes_ + 1;
 }
 
+Uptime Lendable::CameAt(Uptime read_at, Uptime now) const {
+  const auto* const dated = dynamic_cast<const io::Dated*>(&anywhere_);
+  return dated != nullptr ? dated->CameAt(read_at, now) : read_at;
+}
+
 // If it is away, what is held goes when this is destroyed, and a desk keeps nothing large.
 void Lendable::Abort() {
   if (stream_) stream_->Abort();

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "io/dated.h"
 #include "redis/notes.h"
 
 namespace neap::redis {
@@ -13,7 +14,7 @@ namespace neap::redis {
 class Desks;
 
 // While it is lent, kDeskInputBytes may arrive though it is paused.
-class Lendable final : public io::Stream, io::Stream::Receiver {
+class Lendable final : public io::Stream, public io::Dated, io::Stream::Receiver {
  public:
   // `on_answered` is told now and then that a desk has been answering reads.
   Lendable(Desks& desks, std::unique_ptr<io::Stream> stream, std::function<void()> on_answered);
@@ -34,6 +35,7 @@ class Lendable final : public io::Stream, io::Stream::Receiver {
   [[nodiscard]] std::size_t untaken_bytes() const override;
   [[nodiscard]] bool broken() const override { return stream_ && stream_->broken(); }
   [[nodiscard]] bool hung_up() const override { return anywhere_.hung_up(); }
+  [[nodiscard]] Uptime CameAt(Uptime read_at, Uptime now) const override;
   void Abort() override;
 
   [[nodiscard]] bool lent() const { return !stream_; }

@@ -344,10 +344,10 @@ TEST_F(ClosedClientsOfShards, UndoNothingAfterTheMainLoopAloneWasStuck) {
   ExpectNewerWriteStands();
 }
 
-// Bug 27.62. A login that came in pieces sent its connection to a shard that had no link to the
-// primary. A write that has to wait for one is late, and so holds its keys.
-TEST(ASlowHostWithShards, HoldsUpNobodyBecauseALoginCameInPieces) {
-  for (const std::uint32_t shards : {2, 3}) {
+// Bug 27.62. A write that has to wait for a link is late, and so holds its keys. That was the lot
+// of one whose login came in pieces, or that needed a further link after a rest.
+TEST(ASlowHostWithShards, HoldsUpNobodyWithAClientsFirstWrite) {
+  for (const std::uint32_t shards : {2, 3, 4, 6}) {
     Cluster cluster(4, 1, shards);
     sim::World& world = cluster.world();
     sim::Machine& laptop = world.AddMachine("laptop");

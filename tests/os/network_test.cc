@@ -4,6 +4,9 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <thread>
+
+#include "io/dated.h"
 #include "os/http_client.h"
 #include "tests/os/fixture.h"
 
@@ -141,6 +144,46 @@ TEST_P(StreamTest, OnlyAMemberIsReadAheadOfACrowd) {
   Until([&] { return trips == 20; });
   EXPECT_EQ(least_served < kCrowd, std::get<Audience>(GetParam()) == Audience::kMembers)
       << least_served;
+}
+
+// Bug 29.26. A busy machine only makes the wait longer.
+TEST_P(StreamTest, KnowsHowLongItsInputLayUnread) {
+  End& server = Server();
+  client->Write("first");
+  Until([&] { return server.received == "first" && client->received == "hello"; });
+  std::this_thread::sleep_for(300ms);
+  const Uptime now = runtime.Now();
+  EXPECT_LE(dynamic_cast<const io::Dated&>(*server.stream).CameAt(now, now), now - 250ms);
+}
+
+// Its last data is new, so the kernel's date says nothing.
+TEST_F(NetworkTest, AndHowLongItWaitedInLine) {
+  Listen(Join("ours", false), Audience::kTenants);
+  const SocketAddress target = *ResolveLocally(Must(SplitAddress(address)));
+  const Descriptor client(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(connect(client.get(), target.get(), target.size), 0);
+  Until([&] { return !accepted.empty(); });
+
+  constexpr int kCrowd = 800;
+  int served = 0;
+  std::list<Descriptor> always_ready;
+  std::list<Watch> crowd;
+  const auto serve = [&](std::uint32_t /*events*/) {
+    std::this_thread::sleep_for(1ms);
+    if (++served % 50 == 1) std::ignore = send(client.get(), "x", 1, 0);
+  };
+  for (int i = 0; i < kCrowd; ++i) {
+    const Descriptor& ready = always_ready.emplace_back(eventfd(1, EFD_CLOEXEC));
+    crowd.emplace_back(runtime, ready.get(), serve).Want(EPOLLIN);
+  }
+  End& server = accepted.front();
+  std::optional<Duration> waited;
+  server.on_data = [&] {
+    const Uptime now = runtime.Now();
+    if (!waited) waited = now - dynamic_cast<const io::Dated&>(*server.stream).CameAt(now, now);
+  };
+  Until([&] { return waited.has_value(); });
+  EXPECT_GE(waited, 500ms);
 }
 
 struct Stranger {

@@ -133,6 +133,11 @@ Task<bool> Logins::Ask(NodeName host, Route& route) {
       co_await AskForRecord(context_, std::move(host), route.record.name, kAskLimit);
   if (!record || record->id != route.record.id) co_return false;
   route.Learn(*record);
+  // That keeps the first link open. A write that had to wait for a further one could be late.
+  const NodeName& primary = route.record.config.primary;
+  if (replicas_.shards().several() && context_.links.all().contains(primary)) {
+    std::ignore = context_.links.To(primary, route.record.id);
+  }
   co_return true;
 }
 
