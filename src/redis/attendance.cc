@@ -11,8 +11,8 @@ constexpr Duration kPulse = kLeastStall * 2 / 3;
 // It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
 constexpr Duration kEchoPause = 20ms;
 constexpr Duration kEchoLimit = 1s;
-// From reading a backlog until an end that was behind it has come.
-constexpr Duration kRoomMade = 250ms;
+// An end that was behind a backlog comes within this of the reply that let reading go on.
+constexpr Duration kEndFollows = 100ms;
 
 }  // namespace
 
@@ -53,7 +53,6 @@ void Attendance::OnIdle() {
 }
 
 void Attendance::OnInput(Uptime read_at, bool first) {
-  last_input_ = read_at;
   const Duration idle =
       read_at - std::min(std::exchange(idle_since_, {}).value_or(read_at), read_at);
   since_ += idle;
@@ -72,9 +71,15 @@ void Attendance::OnPause(bool paused) {
   was_paused_ = was_paused_ || paused;
 }
 
+// A reply says nothing of a later end. But the end of a bulk load waits with its sender, and comes
+// as soon as reading has made room for it.
 void Attendance::OnReply() {
   replied_after_end_ = ended_ || (was_paused_ && ended());
   if (replied_after_end_ || was_paused_) replied_ = runtime_.Now();
+  if (ended_ || !was_paused_) return;
+  end_due_.Set(kEndFollows, [this] {
+    if (!ended()) replied_ = Uptime::min();
+  });
 }
 
 bool Attendance::ended() const {
@@ -105,14 +110,11 @@ bool Attendance::late() {
   return runtime_.Now() - since >= kHeldUp;
 }
 
-// A reply says nothing of a later end. But the end of a bulk load waits with its sender, and comes
-// as soon as reading has made room for it.
 bool Attendance::Gone(Duration reply_lasts) {
   if (gone_) return true;
   if (!late() || !ended()) return false;
-  if (stream_.broken() || replied_ < lost_time_) return true;
-  if (replied_after_end_) return replied_ < runtime_.Now() - reply_lasts;
-  return replied_ < runtime_.Now() - kHeldUp || replied_ > last_input_ + kRoomMade;
+  const Uptime lapsed = runtime_.Now() - (replied_after_end_ ? reply_lasts : kHeldUp);
+  return stream_.broken() || replied_ < std::max(lost_time_, lapsed);
 }
 
 // This is asked about a write that has its place. It is enough that its client only stopped

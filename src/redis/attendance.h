@@ -98,13 +98,13 @@ class Attendance final : public Caller {
   const io::Dated& dates_;
   Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
   Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
-  Uptime last_input_ = since_;
   std::optional<Uptime> idle_since_;
   std::optional<Uptime>
       came_at_;  // Its input, by the stream. That is asked only once it has ended.
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.
   bool replied_after_end_ = false;  // The last surely did.
+  io::Timer end_due_{runtime_};
   internal::LinkedList<EndWatcher> watchers_;
   bool paused_ = false;
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.

@@ -67,5 +67,16 @@ TEST_F(Attending, TheEndOfABulkLoadMayFollowAReply) {
   EXPECT_TRUE(client_.CheckPresent());
 }
 
+// Bug 29.23.
+TEST_F(Attending, ButOneThatComesLaterIsAClose) {
+  client_.OnPause(true);
+  world_.RunFor(3s);
+  client_.OnInput(runtime_.Now(), /*first=*/true);
+  client_.OnReply();
+  world_.RunFor(150ms);
+  socket_.stopped_sending = true;
+  EXPECT_FALSE(client_.CheckPresent());
+}
+
 }  // namespace
 }  // namespace neap::redis
