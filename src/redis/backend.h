@@ -102,14 +102,14 @@ class Caller {
   virtual void OnLostTime() = 0;
   // Whether the batch is late, and the client may have closed its connection.
   [[nodiscard]] virtual bool MayHaveGone() = 0;
-  // Fails if so, and ever after.
+  // Fails if so, and ever after. It trusts an old reply less than that does.
   [[nodiscard]] virtual Result<> CheckPresent() = 0;
   // The batch is a try of a command that may block.
   [[nodiscard]] virtual bool blocking() const = 0;
-  // It has closed its connection or stopped sending, as far as has been noticed.
+  // It has closed its connection or stopped sending. It costs a system call.
   [[nodiscard]] virtual bool ended() const = 0;
-  // The watcher is told as that is noticed, if it still exists. A client has one for each partition
-  // that its pipeline is at.
+  // The watcher is told as that is noticed, if it still exists, or at once if it has been. A client
+  // has one for each partition that its pipeline is at.
   virtual void WatchEnd(EndWatcher& watcher) = 0;
   // Its input is not being read, so its end might not show.
   [[nodiscard]] virtual bool backlogged() const = 0;

@@ -70,7 +70,7 @@ class Link final : public Confirmer {
   [[nodiscard]] const clock::Sample& sample() const { return sample_; }
   // When that was, by the peer's own count. Unlike answered(), it outlasts the connection.
   [[nodiscard]] Uptime sampled() const { return sampled_; }
-  // When it was last found further on than this host's count allows, by a silence or more.
+  // When peers' clocks last showed that this host's had stood still. All first links tell the same.
   [[nodiscard]] Uptime leapt() const { return leapt_; }
 
   // For each request that needs a lease. One is short, and lapses between the heartbeats of a link

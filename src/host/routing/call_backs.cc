@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/rare.h"
-#include "host/routing/looks.h"
 
 namespace neap::host {
 
@@ -36,6 +35,7 @@ struct CallBacks::Call {
   bool excused = false;  // By the clocks, no write had been given up by then.
   bool over = false;
   std::vector<std::uint64_t> withdrawn;
+  std::vector<std::uint64_t> on_trust;
   Signal changed;
 };
 
@@ -105,7 +105,9 @@ class CallBacks::Forwarder {
       Result<StillWaiting::Reply> reply = co_await std::move(answer);
       if (reply) {
         call->withdrawn = std::move(reply->withdrawn);
+        call->on_trust = std::move(reply->on_trust);
         std::ranges::sort(call->withdrawn);
+        std::ranges::sort(call->on_trust);
         for (const std::uint64_t request : call->withdrawn) OnDeserted(request);
       } else {
         Rare<"host: a forwarder did not answer a call back">();
@@ -175,11 +177,8 @@ CallBacks::Unlogged::~Unlogged() {
 }
 
 bool CallBacks::Unlogged::refused() const {
-  const auto named = [this](std::uint64_t request) {
-    return std::ranges::binary_search(call_->withdrawn, request);
-  };
-  return forwarder_->failed() || named(tag_.request) ||
-         (deserted_ && named(OnTrustMark(tag_.request)));
+  return forwarder_->failed() || std::ranges::binary_search(call_->withdrawn, tag_.request) ||
+         (deserted_ && std::ranges::binary_search(call_->on_trust, tag_.request));
 }
 
 void CallBacks::OnDeserted(const rpc::Channel& channel, Deserted deserted) {

@@ -42,9 +42,12 @@ struct StillWaiting {
   static constexpr std::size_t kFieldsInV4 = 0;
   struct Reply {
     static constexpr std::size_t kFieldsInV4 = 0;
+    static constexpr std::size_t kFieldsInV5 = 1;
 
     // Their clients may have gone. One that this call is the first to name must not be logged.
     std::vector<std::uint64_t> withdrawn;
+    // Of those that it is the first to name. See host/routing/looks.h.
+    std::vector<std::uint64_t> on_trust;
   };
 
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.

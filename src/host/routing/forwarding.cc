@@ -16,7 +16,7 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
-  const bool passed = !stayed() && own_place_.passed();
+  const bool passed = !stayed() && place().passed();
   if (!unlogged_ || unlogged_->refused() ||
       (unlogged_->deserted() && (passed || MustHaveClient()))) {
     lapsed_ = true;

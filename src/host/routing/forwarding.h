@@ -25,7 +25,6 @@ class ForwardFence final : public KeepingFence {
       : KeepingFence(replicas, place, result, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
-        own_place_(place),
         arrival_(replicas.context()),
         channel_(channel),
         heard_(heard),
@@ -46,7 +45,6 @@ class ForwardFence final : public KeepingFence {
 
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
-  const WriteOrder::Place& own_place_;
   Arrival arrival_;
   rpc::Channel& channel_;
   Uptime heard_;

@@ -104,12 +104,12 @@ bool Arrival::StoodStillSince() const {
          LastLeap(context_.links) > at_;
 }
 
-Result<> OwnClientFence::Pass() {
+Result<> LocalFence::Pass() {
   if (caller_ == nullptr) return {};
   if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
-  if (!stayed() && own_place_.passed()) {
+  if (!stayed() && place().passed()) {
     const bool stood_still = arrival_.StoodStillSince();
-    if (stood_still || (!own_place_.late() && caller_->ended())) {
+    if (stood_still || (!place().late() && caller_->ended())) {
       Rare<"host: a write that was passed starts again">();
       // An end that is behind unread input would not show.
       lapsed_ = !stood_still || !caller_->backlogged();

@@ -32,9 +32,6 @@ void NoteStandstill(const replication::Context& context, redis::Caller& caller);
 
 // Ask it at the look. An end that came behind unread input is a bulk load's.
 [[nodiscard]] bool IsOnTrust(redis::Caller& caller);
-// Among those that a write's first call back withdraws, this says that it is on trust. No request
-// has an even number.
-[[nodiscard]] constexpr std::uint64_t OnTrustMark(std::uint64_t request) { return request - 1; }
 
 // Waits for nothing.
 void AskClocks(replication::Commons& commons);
@@ -57,15 +54,12 @@ class Arrival {
 };
 
 // For a client of the primary's own host.
-class OwnClientFence final : public KeepingFence {
+class LocalFence final : public KeepingFence {
  public:
   // `caller` may be null.
-  OwnClientFence(replication::Replicas& replicas, WriteOrder::Place& place,
-                 const std::string& result, redis::Caller* caller)
-      : KeepingFence(replicas, place, result),
-        own_place_(place),
-        arrival_(replicas.context()),
-        caller_(caller) {}
+  LocalFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
+             redis::Caller* caller)
+      : KeepingFence(replicas, place, result), arrival_(replicas.context()), caller_(caller) {}
 
   void set_on_trust(bool on_trust) { on_trust_ = on_trust; }
   [[nodiscard]] Result<> Pass() override;
@@ -77,7 +71,6 @@ class OwnClientFence final : public KeepingFence {
     return caller_ != nullptr && caller_->is_worker();
   }
 
-  const WriteOrder::Place& own_place_;
   Arrival arrival_;
   redis::Caller* caller_;
   bool on_trust_ = false;

@@ -20,12 +20,6 @@ std::uint64_t NumberRequest(io::Runtime& runtime) { return runtime.random().Next
 
 }  // namespace
 
-Result<> LocalFence::Pass() {
-  if (caller_ == nullptr || !MustHaveClient()) return {};
-  if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
-  return caller_->CheckPresent();
-}
-
 void KeepingFence::OnLogging() {
   if (tag_.request == 0 && (from_worker() || (work_ != nullptr && work_->may_hold_job()))) {
     tag_.request = NumberRequest(replicas_.context().runtime);
@@ -84,40 +78,42 @@ void OutcomeFinder::Sent::OnClientsEnd() {
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
   replicas_.context().links.handlers().On<StillWaiting>(
-      [this](rpc::Channel& /*channel*/, StillWaiting call) -> Task<Result<StillWaiting::Reply>> {
-        replication::Context& context = replicas_.context();
-        Uptime left = Uptime::min();
-        Uptime young_until = Uptime::min();
-        StillWaiting::Reply reply;
-        for (const WriteTag& tag : call.arrived) {
-          const auto found = sent_.find(tag.request);
-          if (found == sent_.end()) continue;
-          const Sent& sent = *found->second;
-          if (sent.stand_by_until_ != Uptime{} || sent.caller_ == nullptr) continue;
-          if (!sent.caller_->ended()) continue;
-          if (context.runtime.format() >= Format::kV6 && IsOnTrust(*sent.caller_)) {
-            reply.withdrawn.push_back(OnTrustMark(tag.request));
-          }
-          left = std::max(left, sent.left_);
-          young_until = std::max(young_until, YoungUntil(*sent.caller_));
-        }
-        if (young_until > context.runtime.Now()) {
-          co_await AwaitClocks(context.commons, left, young_until);
-        }
-        for (const WriteTag& tag : call.arrived) {
-          const auto sent = sent_.find(tag.request);
-          if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
-            reply.withdrawn.push_back(tag.request);
-          }
-        }
-        co_return reply;
-      });
+      [this](rpc::Channel& /*channel*/, StillWaiting call) { return Answer(std::move(call)); });
   handlers.On<Deserted>([this](rpc::Channel& channel, Deserted deserted) {
     call_backs_.OnDeserted(channel, deserted);
   });
   handlers.On<WatchWrites>([](rpc::Channel& /*channel*/, WatchWrites /*watch*/) {});
   handlers.On<FindOutcome>(
       [this](rpc::Channel& /*channel*/, FindOutcome find) { return FindHere(find.db, find.tag); });
+}
+
+Task<Result<StillWaiting::Reply>> OutcomeFinder::Answer(StillWaiting call) {
+  replication::Context& context = replicas_.context();
+  StillWaiting::Reply reply;
+  // Of the writes that have just arrived, and whose clients have ended.
+  Uptime left = Uptime::min();
+  Uptime young_until = Uptime::min();
+  for (const WriteTag& tag : call.arrived) {
+    const auto found = sent_.find(tag.request);
+    if (found == sent_.end()) continue;
+    const Sent& sent = *found->second;
+    if (sent.stand_by_until_ != Uptime{} || sent.caller_ == nullptr) continue;
+    if (!sent.caller_->ended()) continue;
+    if (context.runtime.format() >= Format::kV6 && IsOnTrust(*sent.caller_)) {
+      reply.on_trust.push_back(tag.request);
+    }
+    left = std::max(left, sent.left_);
+    young_until = std::max(young_until, YoungUntil(*sent.caller_));
+  }
+  if (young_until > context.runtime.Now()) co_await AwaitClocks(context.commons, left, young_until);
+
+  for (const WriteTag& tag : call.arrived) {
+    const auto sent = sent_.find(tag.request);
+    if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
+      reply.withdrawn.push_back(tag.request);
+    }
+  }
+  co_return reply;
 }
 
 Task<Outcome> OutcomeFinder::Ask(NodeName host, DbId db, WriteTag tag) {

@@ -58,6 +58,7 @@ class KeepingFence : public engine::Fence {
   [[nodiscard]] const WriteTag& tag() const { return tag_; }
 
  protected:
+  [[nodiscard]] const WriteOrder::Place& place() const { return place_; }
   // It has waited, and would do harm if its client has gone meanwhile.
   [[nodiscard]] bool MustHaveClient() const {
     return stayed_ || ((work_->needs_client || place_.passed()) && place_.late());
@@ -73,24 +74,6 @@ class KeepingFence : public engine::Fence {
   WriteTag tag_;
   std::size_t start_ = 0;
   const engine::QueueWork* work_ = nullptr;
-};
-
-// For a client of the primary's own host.
-class LocalFence final : public KeepingFence {
- public:
-  // `caller` may be null.
-  LocalFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
-             redis::Caller* caller)
-      : KeepingFence(replicas, place, result), caller_(caller) {}
-
-  [[nodiscard]] Result<> Pass() override;
-
- private:
-  [[nodiscard]] bool from_worker() const override {
-    return caller_ != nullptr && caller_->is_worker();
-  }
-
-  redis::Caller* caller_;
 };
 
 class OutcomeFinder {
@@ -134,6 +117,7 @@ class OutcomeFinder {
   Task<Outcome> Ask(NodeName host, DbId db, WriteTag tag);
 
  private:
+  Task<Result<StillWaiting::Reply>> Answer(StillWaiting call);
   Task<Result<Outcome>> FindHere(DbId db, WriteTag tag);
 
   replication::Replicas& replicas_;

@@ -502,7 +502,7 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     const bool ended = batch.writes && caller != nullptr && caller->ended();
     WriteOrder::Place place(write_order_, id, batch,
                             WaitingSince(batch, caller, started) - (ended ? redis::kHeldUp : 0us));
-    OwnClientFence fence(replicas_, place, out, caller);
+    LocalFence fence(replicas_, place, out, caller);
     if (ended) {
       co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
       NoteStandstill(context_, *caller);
