@@ -68,3 +68,68 @@ None of these was built.
 Both are linearizable, since an unanswered write may take effect at any later time.
 
 A read that a desk holds for confirmation is a wait too, so desks pass on when they read the input behind it. That has no test of its own.
+
+## Writes that seemed young
+
+Three losses were known only by a line each: a closed client's write undid a newer one after a pause, with one shard (28.124, 28.125, 28.40) or several (28.122, 28.123), and a first fix had left a corner (28.41).
+Their reports and that fix were lost. The bugs below were found afresh, and are probably those.
+
+The rule above is sound if a write's age is right, and every one of these is a way for it to be wrong. They came from reading the code for each place where a pause can fall, from a sweep on simulated machines,
+and from tests on real processes by a model that had not written the code.
+
+| bug | how an old write seemed young, or its client present |
+| --- | --- |
+| 29.20 | A stall under 0.5 s did not count at all. Two of 0.3 s were enough, with every clock running |
+| 29.21 | A host was paused with its clocks. That was noticed only for a pause of over 1 s, on a write's second try, over a link that had been up before. 28.41 is a case of this |
+| 29.22 | The primary's time since boot stood still while the write waited there, so it never became late and was passed |
+| 29.23 | A reply from before the close was taken to show that the client had only stopped sending |
+| 29.24 | The client had closed and written again before the write came to its primary. It was young then, so it was kept, and nothing passed it while it waited to be late |
+| 29.25 | With shards, only the main loop stalled. It reads a connection's first bytes |
+| 29.26 | No stall was long, but the write lay for a second in the accept queue or in epoll's line, behind 9,000 busy sockets |
+| 29.27 | The client sent the farewell of TLS and kept its socket open, as asyncio does |
+
+### The fix
+
+**A client's end counts unless its write is shown to be young.** Only a client that has ended needs its age known, so only it pays to know it.
+
+1. **The age is an upper bound** (`redis/attendance.h`). Stalls from 0.1 s are added up, and 0.1 s more stands for those that are not seen. Once a client has ended, its socket is asked how long its input lay unread (`io/dated.h`).
+2. **The look at such a client waits for another machine's clock** (`host/routing/looks.h`). It asks the neighbours, whose links are always up, and the nearest other. Each answer is held against that peer's last, by its time since boot.
+   So neither a wrong wall clock nor a new link hides a pause, which was 28.41.
+3. **A write that was passed starts again** if its primary's clocks stood still meanwhile, or its client has ended since the look.
+4. **A write whose client had ended by the look is dropped once it is late,** passed or not, unless a reply has shown that the client is there. Any replies that it is owed are sent first, so `AUTH` is enough.
+
+This does not bring 25.1 back. A forwarded write asks the clocks as it leaves, so the answer is usually there before the call back. A local one asks as it takes its place, and holds its keys meanwhile.
+Nobody asks at the head of a line. The three checks of 25.1 held on real processes: after a failover, 3,775 writes a second from 3,804.
+
+| check | before | after |
+| --- | --- | --- |
+| `AnyPause`: 100 random stories for each of four kinds of pause, with one shard and with three | 24 of 800 lost | none |
+| The same with one shard, and 1,500 stories of each kind | not run | none of 6,000 |
+| Random overlapping pauses of real processes, with clocks running | 18 of 1,025 | none of 1,341 |
+
+### What it costs
+
+- A write is late when it seems 0.4 s old. So a host whose writes take that long holds keys 0.1 s sooner, and a client that only stops sending can get `TRYAGAIN` that much sooner.
+- Each batch that writes costs one `poll`, which took 0.24 us by itself. Its share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
+- The write of a client that has ended waits for one round trip between hosts, if that host is its primary.
+
+### Wrong guesses
+
+- **That one peer's wall clock is evidence.** When it stepped forward, every other host refused ended clients for a second: 58 of 361 runs of `nc`. A wall clock now counts only if a second has stepped too, as when several machines wake together.
+- **That only the drop needs the margin of 0.1 s.** In 1,200 stories, one had a pause of 87 ms and a slow link. The write did not yet hold its key, and the news of the close was on its way.
+- **That the simulation's echo was the kernel's.** It took a reply to a closed socket for delivered, so five stories lost a write that Linux would not have. It now counts those bytes as untaken.
+- **That 27.61 was a late pop.** With five or six shards, both pops were logged after about 0.17 s, and their client closed at 0.61 s. The test pauses the followers so that the pops wait for a clock, and here they went on without those two.
+
+27.62 was real. A write that waits for a link to be dialled is late, and holds its keys. With shards that was the lot of a connection whose login came in two pieces, and of one that needed a further link after five idle seconds.
+The main loop now waits for the whole login, and the poll for passwords keeps that link open.
+
+### What is still beyond any rule
+
+In each of these the hosts see just what they would if `echo ... | nc` had sent that write a moment ago, and that must run.
+
+- **Time that no clock saw:** on the network, or in a pause of every clock that the host can hear. That includes a whole cluster on one virtual machine whose wall clock is not put right.
+  A pause that only a peer's clock shows must also be longer than the round trip to that peer, and an eighth of the time between two heartbeats.
+- **A close that follows a reply within 0.1 s, while the host is behind in reading that client.** The end of every large `nc` load comes just so, as reading makes room for it. It counts as a close that has yet to reach its host.
+  Only another reply could tell them apart, and there is none to send. To keep a reply's last byte back for that might do it, and was not tried.
+
+A check that the primary's epoch has not changed while a write waited for its ration, and the recall of a doubtful connection from its desk, came from reading. Neither has a test.

@@ -69,7 +69,7 @@ So two shards give 1.35 times the earlier rate, and six 1.77. With six, the host
 | | |
 | --- | --- |
 | The default's speed | One series lost a tenth and one nothing. Find out why they differ |
-| Two failing tests | They are 27.61 and 27.62. In the first, neither pop had been logged when the client closed, so one really was logged after it. Whether the close had had time to cross the loops was not traced |
+| Tests that assume one shard | 27.62 is fixed, and 27.61 was its test's assumption: see [late writes](late-writes.md#writes-that-seemed-young). That test still fails with some numbers of shards |
 | Checks | The fault run and the audit with shards, ThreadSanitizer, 10,000 seeds, and someone else's attempt to break them. Until then `shards` is 1, and only `--shards` gives a seed several |
 | Figures | One host alone with 250 databases on 14 shards; `SET`s, cold collections, twelve hosts, a flood, an idle host, and failover |
 | Turning them on | Two fewer than the cores, and one below four cores |
