@@ -123,7 +123,8 @@ Result<> CheckAnswered(std::vector<ExpiryQuestion>& questions) {
       "these families may have had a TTL, and expiries from version 0.2, which "
       "did not store whose they are: {}. A write renews an expiry that is the family's, and not "
       "one that the tenant gave. Say which they are with --old-expiries family or "
-      "--old-expiries tenant, or for one family with --old-expiries {}=family{}",
+      "--old-expiries tenant, or for one family with --old-expiries {}=family. If the data "
+      "was never in version 0.2, the answer is tenant{}",
       fmt::join(names, ", "), example,
       any_bystander ? ". Some may have had no TTL under 0.2, and then the answer is tenant. So for "
                       "those, `family` counts only if it names the family"

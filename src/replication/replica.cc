@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/rare.h"
 #include "io/patience.h"
+#include "purge/former_folders.h"
 #include "purge/former_holders.h"
 #include "replication/override.h"
 #include "replication/relayed_swap.h"
@@ -256,7 +257,19 @@ Task<> Replica::Erase() {
 
 Task<> Replica::Withdraw() {
   io::Patience patience(context_.runtime, kTick, 5s);
+  const auto of_this_host = [this](const catalog::Holder& entry) {
+    const std::optional<purge::FormerFolder> folder = purge::FormerFolder::Of(entry);
+    return folder && folder->host == context_.self;
+  };
   for (bool direct = true; state_ == State::kWithdrawing;) {
+    // The record may list this very folder as one that the host has left. Only a replica can take
+    // that back, and only once the roll call has given it the folder's id.
+    if (!store_.PurgedThrough() && std::ranges::any_of(record().removed, of_this_host) &&
+        (!context_.commons.roll_called || Correction())) {
+      ReviewRecord();
+      co_await patience.Pause();
+      continue;
+    }
     if (!catalog::Holds(record(), context_.self)) co_return Enter(State::kGone);
     // A copy for a clone or a backup may still have some of the files.
     if (!store_.PurgedThrough()) {

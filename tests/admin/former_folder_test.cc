@@ -75,6 +75,25 @@ TEST_F(FormerFolderTest, IsNamedByPurgesUntilItIsGivenUp) {
   EXPECT_THAT(NamedByAPurge(), IsEmpty());
 }
 
+class FormerFolderAndADrop : public FormerFolderTest, public testing::WithParamInterface<int> {};
+
+// Bug 29.120. The drop comes so many milliseconds after the host is back on it.
+TEST_P(FormerFolderAndADrop, IsNotNamedOnceItHasErasedTheDatabase) {
+  const FormerFolder former = FolderOf(1);
+  Refill(1, kBare);
+  const FormerFolder stand_in = FolderOf(1);
+  StartOn(1, kOwn);
+  world.RunFor(GetParam() * 1ms);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(20s);
+  const catalog::Database record = rig.Must(rig.admin().catalog().Get(Rig::kDb));
+  EXPECT_THAT(rig.machine(1).disk(kOwn).Search("kept-"), IsEmpty());
+  EXPECT_EQ(purge::EntryOf(record, former), nullptr);
+  EXPECT_NE(purge::EntryOf(record, stand_in), nullptr) << "it still has the data";
+}
+
+INSTANTIATE_TEST_SUITE_P(, FormerFolderAndADrop, testing::Values(0, 2, 5, 10, 20, 50, 100, 300));
+
 TEST_F(FormerFolderTest, IsNamedToWhoeverWouldAcceptLoss) {
   rig.machine(2).LosePower();
   ASSERT_EQ(rig.Do(0, {"SET", "later", "new"}), "OK");
