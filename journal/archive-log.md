@@ -54,7 +54,7 @@ An object for each host, to say how far its idle databases have come, was not bu
 
 ## What was seen
 
-[The figures](../docs/performance.md#the-archive) are from a machine with a load of 90 on 32 cores. The restore misses its target by far. Of 5.5 s for 181 MiB, checking the objects took under 0.3 s,
+[The figures](figures-before-0.6.md#the-archive) are from a machine with a load of 90 on 32 cores. The restore misses its target by far. Of 5.5 s for 181 MiB, checking the objects took under 0.3 s,
 writing the first copy 3.2 s, and the other two 2 s. The command used 0.6 s of processor time, and the hosts 1.2 s. A clone of the same database took 5.0 s, so the time goes to the hosts' paced, synced writes on a busy disk.
 The download that it is held against writes nothing. Reading parts ahead was added for stores that are far away, and was not timed by itself.
 Having all three replicas fetch at once would save a third, and was not built. While every object is read twice, 0.5 can't be passed. [A later profile](restore-speed.md) found that the pace was not the cause.
