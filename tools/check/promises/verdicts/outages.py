@@ -30,16 +30,26 @@ def strikes(fault: Event, hosts: set[str]) -> bool:
     return any(hosts & set(link) and set(link) <= hosts | set(WORKERS) for link in fault["links"])
 
 
+def stays(files: list[Event]) -> dict[tuple[str, str], list[list[float]]]:
+    """For each database's id and host, the spans of time in which it had files there."""
+    spans: dict[tuple[str, str], list[list[float]]] = collections.defaultdict(list)
+    for file in sorted(files, key=lambda one: float(one["first"])):
+        known = spans[os.path.basename(file["path"])[:16], host_of(file)]
+        begin, end = file["first"] - BETWEEN_FILES_S, file["last"] + BETWEEN_FILES_S
+        if known and begin <= known[-1][1]:
+            known[-1][1] = max(known[-1][1], end)
+        else:
+            known.append([begin, end])
+    return spans
+
+
 class Outages:
     def __init__(self, hearing: Hearing) -> None:
         self.hearing, self.ids, events = hearing, hearing.database_ids(), hearing.events
         self.faults = sorted((one for one in events["fault"] if one["kind"] not in NO_OUTAGES),
                              key=lambda one: float(one["t0"]))
         self.writes = grouped((tick for tick in events["tick"] if tick["out"] == "ok"), "db")
-        self.files: dict[str, list[tuple[str, float, float]]] = collections.defaultdict(list)
-        for file in events["run file"]:
-            self.files[os.path.basename(file["path"])[:16]].append(
-                (host_of(file), file["first"], file["last"]))
+        self.stays = stays(events["run file"])
         self.known: dict[tuple[str, str], list[tuple[float, float]]] = {}
 
     def deadline(self, db: str, node: str, due: float, since: float) -> float:
@@ -48,16 +58,17 @@ class Outages:
         if (db, node) not in self.known:
             self.known[db, node] = [(fault["t0"], self._return_after(db, fault))
                                     for fault in self.faults if self._stops(db, node, fault)]
-        for begin, end in self.known[db, node]:
-            if begin <= max(due, since):
-                due = max(due, end + 0.6 * self.hearing.intervals[db] + 5)
+        catch_up_s = 0.6 * self.hearing.intervals[db] + 5
+        for begin, end in self.known[db, node]:  # The earliest comes first.
+            if begin > due and begin > since:
+                break
+            due = max(due, end + catch_up_s)
         return due
 
     def _holders(self, db: str, fault: Event) -> set[str]:
         """By the files on their disks. If it had none, it may have been anywhere."""
-        return {host for host, first, last in self.files[self.ids.get(db, "")]
-                if first - BETWEEN_FILES_S <= fault["t"] and fault["t0"] <= last + BETWEEN_FILES_S
-                } or set(HOSTS)
+        return {host for host in HOSTS for begin, end in self.stays[self.ids.get(db, ""), host]
+                if begin <= fault["t"] and fault["t0"] <= end} or set(HOSTS)
 
     def _stops(self, db: str, node: str, fault: Event) -> bool:
         if "pool" in fault["nodes"] or strikes(fault, self._holders(db, fault) | {node}):
