@@ -1,0 +1,47 @@
+# The last checks of 0.6
+
+A model that had written none of the product made these checks, on real processes. They follow [the audit of the merge](audit-of-the-merge.md).
+
+## What the list lacked
+
+The pages on partitions, the archive and moving were read against [the saved list](../tools/check/promises/PROMISES.md), which went from 179 promises to 193. Ten of the new ones are left to tests, so a trial calls them unchecked.
+
+| gap | what a trial does now |
+| --- | --- |
+| Through an upgrade, only databases that 0.6 had created were split or rewound | One with every type is created first, by 0.5 if there is an upgrade. It is split, rewound to before the split, and put back. Every key, value and expiry is compared each time (W45, C16, C20) |
+| No export had met a real server, and no import had partitions | Redis loads that database's export, and it is imported to two or five partitions (C21, C22) |
+| No trial refused anything of these features | Keys of two slots, a damaged RDB file and damaged objects must be refused, and change nothing (W50, C19, C13) |
+| A dropped database was never restored | A clone of it is (C23) |
+| The judge excused a misdated restore near any paused machine, so it could never have seen 27.3 | Only a wrong clock excuses one. A drill has all hosts stand still, and restores to the seconds around that (C14) |
+
+## Changes to the audit itself
+
+- **A race in W16.** A subscriber stopped listening 2.1 s after the load was told to stop, though the last `PUBLISH` can take 6 s. It now waits for that to end, and must still hear every message. This was found by reading. That it explains the one false alarm is likely, but that record is gone.
+- **A circle of imports.** The drills and the trial imported each other. What they share is now in `stage.py`.
+- **The judge took 3.7 minutes.** The first guess, the search through claims, was wrong. A profile showed 90 of 128 s of one check in going through 320,000 run files for each fault. Their times are now merged first, and seed 2900 got the same counts.
+
+## Trying to break the archive's last fixes
+
+These ran once each on 7a274531, on clusters on one machine. Six of the first 61 were seen to fail on bba654b7, where only 24 of them were run.
+
+| fix | cases | outcome |
+| --- | --- | --- |
+| 25.15 | 21: the newest segment, two of them, the newest mark, both or nothing is removed. The database was dropped, dropped before a rebuild of the catalog, or lost with its site. With and without partitions | Each restore was whole or refused |
+| | 16: a site is lost after a purge, an erasure, a split, a rewind, a drain, a power loss, the end of `--keep`, or leaving the archive and coming back | None was refused wrongly |
+| | 8: a drop, an erasure after a rewind, or the archive is turned off | The new notes left with the rest |
+| 25.23, 25.25 | 27: rewinds, rebuilds, lost sites, splits, copies and namesakes in a row; hosts or etcd down | One exact row for each tenant |
+| 27.3 | 6: all hosts stand still, once or twice, before a kill or a split, or with partitions; or only the first partition's hosts do | Every restore was true to 0.2 s, or refused for lack of a mark. Writes waited up to 2 s |
+| 27.21 | 1: a backup by 0.5, of a family that got its TTL after the tenant had set an expiry | Another cluster now asks about 0.2's expiries, though this data was never in 0.2. That is the fix's price, and the message now says what to answer |
+
+Not tried: salvage, a real S3 server, and data from 0.2.
+
+## Runs
+
+| seed | program | flags | requests | faults | broken |
+| --- | --- | --- | --- | --- | --- |
+| 2900 | bba654b7 | `--upgrade-from` 0.5 | 718,620 | 182 | C14, S12 |
+
+Seed 2900 was to prove the new drills, on a machine of 32 cores with a load of 60 to 80.
+
+- **C14 was 27.3,** which that program had. A restore had a write that was sent 2.3 s after its moment.
+- **S12 was a new bug, 29.120.** A host came back to a folder that it had left, and a database was dropped 0.1 s later. `purges` then went on saying that the host no longer found that folder. The trial's operator gave it up, as advised, and the host rightly refused to start. Nothing was lost. It was made again with three hosts, and no longer shows with its fix.
