@@ -29,11 +29,12 @@ These ran once each on 7a274531, on clusters on one machine. Six of the first 61
 | 25.15 | 21: the newest segment, two of them, the newest mark, both or nothing is removed. The database was dropped, dropped before a rebuild of the catalog, or lost with its site. With and without partitions | Each restore was whole or refused |
 | | 16: a site is lost after a purge, an erasure, a split, a rewind, a drain, a power loss, the end of `--keep`, or leaving the archive and coming back | None was refused wrongly |
 | | 8: a drop, an erasure after a rewind, or the archive is turned off | The new notes left with the rest |
+| | 6, on 11375ca9: a site is lost after a `db salvage`, with its newest segment or snapshot removed, or neither | Each restore was whole or refused |
 | 25.23, 25.25 | 27: rewinds, rebuilds, lost sites, splits, copies and namesakes in a row; hosts or etcd down | One exact row for each tenant |
 | 27.3 | 6: all hosts stand still, once or twice, before a kill or a split, or with partitions; or only the first partition's hosts do | Every restore was true to 0.2 s, or refused for lack of a mark. Writes waited up to 2 s |
 | 27.21 | 1: a backup by 0.5, of a family that got its TTL after the tenant had set an expiry | Another cluster now asks about 0.2's expiries, though this data was never in 0.2. That is the fix's price, and the message now says what to answer |
 
-Not tried: salvage, a real S3 server, and data from 0.2.
+Not tried: a real S3 server, and data from 0.2.
 
 ## Runs
 
