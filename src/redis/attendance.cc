@@ -75,7 +75,8 @@ void Attendance::OnPause(bool paused) {
 // as soon as reading has made room for it.
 void Attendance::OnReply() {
   replied_after_end_ = ended_ || (was_paused_ && ended());
-  if (replied_after_end_ || was_paused_) replied_ = runtime_.Now();
+  // Even in the same instant, it follows any loss of time that is known by now.
+  if (replied_after_end_ || was_paused_) replied_ = std::max(runtime_.Now(), lost_time_ + 1us);
   if (ended_ || !was_paused_) return;
   end_due_.Set(kEndFollows, [this] {
     if (!ended()) replied_ = Uptime::min();
@@ -114,7 +115,7 @@ bool Attendance::Gone(Duration reply_lasts) {
   if (gone_) return true;
   if (!late() || !ended()) return false;
   const Uptime lapsed = runtime_.Now() - (replied_after_end_ ? reply_lasts : kHeldUp);
-  return stream_.broken() || replied_ < std::max(lost_time_, lapsed);
+  return stream_.broken() || replied_ <= std::max(lost_time_, lapsed);
 }
 
 // This is asked about a write that has its place. It is enough that its client only stopped

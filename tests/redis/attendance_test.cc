@@ -56,6 +56,13 @@ TEST_F(Attending, OneThatOnlyStoppedSendingKeepsItsPlaceOnceAReplyHasShownThat) 
   EXPECT_FALSE(client_.MayHaveGone());
 }
 
+TEST_F(Attending, NoReplyCountsFromBeforeAStandstillWasFoundEvenInTheSameInstant) {
+  client_.OnEnd();
+  client_.OnReply();
+  client_.OnLostTime();
+  EXPECT_FALSE(client_.CheckPresent());
+}
+
 TEST_F(Attending, TheEndOfABulkLoadMayFollowAReply) {
   client_.OnPause(true);
   world_.RunFor(3s);
