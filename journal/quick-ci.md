@@ -34,6 +34,20 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | --- | --- | --- |
 | `test_ten_thousand_connections` | A request in flight cost 17 KiB, and the test's figure depended on how many were in flight at once: 6 KiB for each connection as a rule, and 20 if a backup paused. The router's coroutines kept a whole catalog record in each temporary | That record is on the heap. The test now pauses a backup, so it always sees the worst case, and has the same limit |
 | two floods | Probably [24.121](bugs/24.121-parts-outran-the-disk.md) | See that page |
+| `test_a_tenant_that_hoards...`, and other floods whose databases changed their primary | [Three bugs](bugs/29.60-a-flood-passed-for-a-slow-host.md): a flood passed for a slow network or processor, and a quiet tenant was told that it asks for too much | See that page |
+| The same test, with no `OOM` | It allowed 5 s, of which a request waits for 3. So the host had 2 s to take in 128 MiB, 4 KiB at a time | The flood goes on until the first refusal. A simulated test times the wait |
+| `test_clients_that_never_read_or_finish...` | It expected the last of 200 large requests to be refused. But clients that never read are closed after 10 s, and whichever requests come just then get their room. In four runs those were 4 to 7, anywhere from the 66th to the 159th | All must be refused but as many as fit. Six runs of the old test on a starved machine passed, so that this is what CI met is likely, and not proved |
+| `test_a_flood_of_jobs_on_large_values` | `db set --interval 1s` asks first if the pool seems too slow for that | `--yes`, there and in three tests like it. Another test is about the question |
+| The fault runs: "no markers seen on disk" | A fifth of the markers were searched for before their deletion, and a starved run plants few | Each is searched for, until one has been seen |
+
+On two cores beside 4 programs that never rest, the test of hoarding failed 6 times of 6 before these changes, and in none of 6 after. Beside 12 it was the same.
+
+The other end-to-end tests were then run once at a load of 60 to 90 on 32 cores, but for those of the model, the package, credentials and faults: 619 passed, and none failed.
+That load was mostly in a few sessions, so it starved them less than the figure says. These still go by the clock, and are the first to suspect:
+
+- `test_insight.py` expects a catch-up to end within 2 s of its forecast, and rewrites to come within 15% of theirs.
+- `test_rewrites_settle_on_the_phase...` needs three rewrites in a row that are within 60 ms of their phase.
+- `test_closed_clients.py` sleeps to set its scene, and the case of 23.171 to let etcd start.
 
 ## Every run
 
