@@ -37,6 +37,7 @@ So a busy host seemed several times as slow as its idle peers, and when it stepp
 The lap now counts only its own part of what was lost. The test is `ProcessTest.ALapLosesOnlyItsOwnPartOfWhatOtherProgramsTake`.
 
 The cost: where cores are shared out by thread, a busy host on a crowded core now measures less than an idle one would.
+In one run each of `limping-crowded` and `limping-busy`, on a loaded machine, the slow host still stepped aside, and no other did. Write p99 after the first 5 s was 48 ms in both, and 413 and 46 without this change.
 
 ## What each gained
 

@@ -30,7 +30,9 @@ Duration RunLap(Duration due, Duration work) {
   while (ReadClock(CLOCK_THREAD_CPUTIME_ID) < done_at) {
   }
   const Duration used = ReadClock(CLOCK_PROCESS_CPUTIME_ID) - used_before;
-  return woke - due + std::max(ReadClock(CLOCK_BOOTTIME) - woke - used, Duration::zero());
+  const Duration lost = std::max(ReadClock(CLOCK_BOOTTIME) - woke - used, Duration::zero());
+  // Where cores are shared out by process, it has also waited on behalf of the other threads.
+  return woke - due + Scale(lost, ToSeconds(work) / ToSeconds(std::max(used, work)));
 }
 
 std::uint64_t Seed() {

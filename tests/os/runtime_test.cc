@@ -1,13 +1,16 @@
 #include "os/runtime.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <atomic>
 #include <csignal>
 #include <map>
 #include <set>
+#include <thread>
 
+#include "os/clocks.h"
 #include "os/process.h"
 #include "os/signals.h"
 #include "tests/os/fixture.h"
@@ -185,6 +188,39 @@ TEST(Runtime, ALapLosesNothingToTheLoopsOwnWork) {
   while (runtime.Now() - began < 2s) {
   }
   EXPECT_LT(runtime.Run(lost.Get()), 1s);
+}
+
+// Bug 29.62: on a crowded machine a flood made its host seem slower than the idle ones beside it.
+TEST_F(ProcessTest, ALapLosesOnlyItsOwnPartOfWhatOtherProgramsTake) {
+  cpu_set_t all;
+  ASSERT_EQ(sched_getaffinity(0, sizeof(all), &all), 0);
+  cpu_set_t one{};
+  CPU_SET(sched_getcpu(), &one);
+  ASSERT_EQ(sched_setaffinity(0, sizeof(one), &one), 0);
+  const Process other =
+      Must(Spawn({"/bin/sh", "-c", "ulimit -t 10; while :; do :; done"}, folder() / "log"));
+  std::array<std::jthread, 5> own;
+  for (std::jthread& thread : own) {
+    thread = std::jthread([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+      }
+    });
+  }
+
+  Runtime runtime;
+  const auto not_running = [] {
+    return ReadClock(CLOCK_BOOTTIME) - ReadClock(CLOCK_PROCESS_CPUTIME_ID);
+  };
+  const Duration before = not_running();
+  const Promise<Duration> lost;
+  runtime.TimeLap(1ms, 200ms, [lost](Duration taken) { lost.Set(taken); });
+  const Duration lap_lost = runtime.Run(lost.Get());
+  const Duration all_lost = not_running() - before;
+  other.Send(SIGKILL);
+  sched_setaffinity(0, sizeof(all), &all);
+  // It is one of six threads.
+  EXPECT_GT(lap_lost, all_lost / 20);
+  EXPECT_LT(lap_lost, all_lost / 2);
 }
 
 }  // namespace
