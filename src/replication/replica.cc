@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/rare.h"
@@ -13,6 +14,27 @@
 #include "replication/timing.h"
 
 namespace neap::replication {
+namespace {
+
+// For a follower to give a first primary another of the files that it has lost.
+constexpr Duration kSeedMending = 3s;
+
+// Whether it has lost files that nobody gives back. False once it has an in-sync set, or no longer
+// leads.
+Task<bool> SeedIsSpoilt(Replica& replica, Signal& changed) {
+  io::Runtime& runtime = replica.context().runtime;
+  std::size_t missing = 0;
+  Uptime hopeful = runtime.Now();
+  while (replica.primary() != nullptr && replica.record().config.in_sync.empty()) {
+    const std::size_t before = std::exchange(missing, replica.store().holdings().missing_files());
+    if (before == 0 || missing < before) hopeful = runtime.Now();
+    if (runtime.Now() - hopeful >= kSeedMending) co_return true;
+    co_await io::WaitAtMost(runtime, kSilence / 2, changed);
+  }
+  co_return false;
+}
+
+}  // namespace
 
 Replica::Replica(Context& context, DbId id)
     : context_(context),
@@ -122,6 +144,15 @@ Task<> Replica::Run() {
       co_await Withdraw();
     } else if (state_ == State::kSeeking) {
       co_await Campaign();
+    } else if (primary_ && NeedsSeed()) {
+      if (!co_await SeedIsSpoilt(*this, changed_)) continue;
+      // No follower could ever catch up. It has never served, so it can begin as after a restart,
+      // from a new seed. Its log keeps the sound files until then.
+      Rare<"replication: a first primary gave up a damaged seed">();
+      spdlog::warn("{}: some of its first files are lost, so it will be copied again",
+                   record().name);
+      StopLeading(record());
+      seed_.reset();
     } else {
       // Once the database has committed anything, no replica starts it from a seed again.
       if (!NeedsSeed()) seed_.reset();

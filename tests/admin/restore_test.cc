@@ -38,10 +38,10 @@ TEST(Restore, CountsTheBytesThatItHasSent) {
   EXPECT_EQ(last, fmt::format("sent {} of {}", size, size));
 }
 
-// The command stops as soon as the copy has a record, and its source's password is then replaced.
-class PasswordReplacedMeanwhile : public testing::Test {
+// The command stops as soon as the copy has a record.
+class CopyUnderWay : public testing::Test {
  protected:
-  PasswordReplacedMeanwhile() {
+  CopyUnderWay() {
     rig.Fill(0, Rig::kKeys, "first");
     rig.Must(BackUp(rig.admin(), "acme", rig.desk().disk()));
   }
@@ -52,11 +52,6 @@ class PasswordReplacedMeanwhile : public testing::Test {
       succeeded = (co_await task).has_value();
     }(std::move(command), done));
     ASSERT_TRUE(world.RunUntil([&] { return Copy().has_value(); }));
-  }
-  void Replace() {
-    rig.Change([&](catalog::Database& record) {
-      record.passwords = {catalog::HashPassword("new", 1, world.random())};
-    });
   }
   std::optional<catalog::Database> Copy() {
     namespace layout = catalog::layout;
@@ -69,6 +64,61 @@ class PasswordReplacedMeanwhile : public testing::Test {
   Rig rig;
   sim::World& world = rig.world();
   bool done = false;
+};
+
+// Bug 29.180. The first primary loses files before any follower has them.
+class FirstFilesLost : public CopyUnderWay {
+ protected:
+  void ExpectItToOutlast(const std::function<void(sim::Disk&, const std::string&)>& harm) {
+    ASSERT_TRUE(world.RunUntil([&] { return Copy()->config.epoch > 0; }));
+    const catalog::Database copy = Copy().value();
+    const std::string prefix = fmt::format("files/{:016x}", static_cast<std::uint64_t>(copy.id));
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      sim::Disk& disk = rig.machine(host).disk();
+      for (const std::string& path : disk.Paths()) {
+        if (path.starts_with(prefix)) harm(disk, path);
+      }
+    }
+    world.RunFor(20s);
+    ASSERT_TRUE(done);
+    EXPECT_GT(Copy()->config.epoch, copy.config.epoch);
+    rig.Use("copy");
+    rig.ExpectFilled(0, Rig::kKeys, "first");
+  }
+  static void Remove(sim::Disk& disk, const std::string& path) { disk.RemoveAll(path); }
+  // One bit would be put right on the spot.
+  static void Flip(sim::Disk& disk, const std::string& path) {
+    for (std::size_t offset = 0; offset < 32; ++offset) disk.FlipBit(path, offset);
+  }
+};
+
+TEST_F(FirstFilesLost, ACloneCopiesWhatVanishedAgain) {
+  Begin(CloneDatabase(rig.admin(), "acme", "copy"));
+  ExpectItToOutlast(Remove);
+}
+
+TEST_F(FirstFilesLost, ACloneCopiesWhatIsDamagedAgain) {
+  Begin(CloneDatabase(rig.admin(), "acme", "copy"));
+  ExpectItToOutlast(Flip);
+}
+
+TEST_F(FirstFilesLost, ARestoreSendsWhatVanishedAgain) {
+  Begin(Restore(rig.admin(), "copy", rig.desk().disk(), std::nullopt));
+  ExpectItToOutlast(Remove);
+}
+
+TEST_F(FirstFilesLost, ARestoreSendsWhatIsDamagedAgain) {
+  Begin(Restore(rig.admin(), "copy", rig.desk().disk(), std::nullopt));
+  ExpectItToOutlast(Flip);
+}
+
+class PasswordReplacedMeanwhile : public CopyUnderWay {
+ protected:
+  void Replace() {
+    rig.Change([&](catalog::Database& record) {
+      record.passwords = {catalog::HashPassword("new", 1, world.random())};
+    });
+  }
 };
 
 TEST_F(PasswordReplacedMeanwhile, ARestoreNeverServesWithTheOldOne) {

@@ -278,6 +278,23 @@ TEST_F(SplittingTest, AParentKeepsTheKeysForAsLongAsItsChildCannotBegin) {
   EXPECT_EQ(rig.Do(0, {"HGET", kLeaving, "field"}), "a-member");
 }
 
+// Bug 29.180.
+TEST_F(SplittingTest, AChildWhoseFirstFilesVanishAsksItsParentAgain) {
+  PutLargeHash(kLeaving, "a-member");
+  AskForSplit();
+  ASSERT_TRUE(world.RunUntil([&] { return ParentsManifest().cession.has_value(); }));
+  world.consensus().SetDown(true);
+  world.RunFor(3 * Rig::kInterval);  // Only the child's snapshot still has the files of then.
+  rig.machine(0).disk().RemoveAll("files");
+  world.consensus().SetDown(false);
+  world.RunFor(20s);
+  ASSERT_TRUE(HasBegun(Stored(child)));
+  ExpectAllThere(1);
+  EXPECT_EQ(rig.Do(0, {"HGET", kLeaving, "field"}), "a-member");
+  const Instant now = world.WallTime();
+  EXPECT_GT(PurgeNow().Whole().PurgedThrough(), now);
+}
+
 TEST_F(SplittingTest, AFirstThatIsPutBackAsAnOrdinaryDatabaseFindsItsChildren) {
   Split(3);
   Kill({0, 1, 2, 3, 4});
