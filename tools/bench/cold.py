@@ -94,17 +94,13 @@ def time_reads(setting: Setting, load: Load, data: Data, pid: int,
     return figures | {"a lone MGET of 100: p50 (ms)": alone["p50_ms"]}
 
 
-def size_by_cgroup(cluster: Cluster, host: str) -> None:
-    """From its next start. `neap up` wrote sizes that suit the whole machine."""
-    config = cluster.dir / "config" / f"{host}.toml"
-    config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
-
-
 def restart_in(group: MemoryGroup, cluster: Cluster) -> None:
     """Its first host comes back with nothing cached."""
     cluster.kill("host-0")
     evict(Path(cluster.node("host-0")["dir"]))
-    size_by_cgroup(cluster, "host-0")
+    # `neap up` wrote sizes that suit the machine. Without them, the host goes by its cgroup.
+    config = cluster.dir / "config" / "host-0.toml"
+    config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
     with started_on(cores(0, CORES)), group.entered():
         cluster.up()
     give_each_its_own([host["pid"] for host in cluster.nodes("host")], CORES)

@@ -2,6 +2,7 @@
 
 On one machine it needs root, 70 GB of disk and a quarter of an hour. With --cluster it uses three
 running hosts, which should each have a machine and be limited to 1 GiB, page cache included.
+Give them a `cache` of 128MiB: with the default, filling can use up their memory.
 """
 
 import contextlib
@@ -10,7 +11,6 @@ import time
 from collections.abc import Iterator
 
 from .cluster import Cluster, given_cluster, running_cluster
-from .cold import size_by_cgroup
 from .harness import BenchmarkError, Figures, Setting, progress
 from .load import PASSWORD, Dataset, Ingredient, Load, Outcome, load_on, tenant_names
 from .memory_group import memory_group
@@ -21,7 +21,7 @@ VALUE_BYTES = 28e9  # They compress to a little over half.
 FILE_BYTES = 14 * MEMORY_BYTES
 REWRITTEN_BYTES_PER_S = 17e6  # 10 TB in a week.
 TENANTS = 60
-FIELDS, POINTS = 20, 200
+FIELDS, SERIES, POINTS = 20, 5000, 200
 RATES = [1000, 2000, 4000, 7000, 10_000, 14_000, 20_000, 28_000, 42_000]  # For each host.
 WINDOW_S = 30
 READ_MS, WRITE_MS = 2, 6
@@ -32,13 +32,26 @@ OVERLOADED_MS = 1000
 def limited_hosts(setting: Setting) -> Iterator[Cluster]:
     with contextlib.ExitStack() as stack:
         groups = [stack.enter_context(memory_group(MEMORY_BYTES)) for _ in range(HOSTS)]
-        cluster = stack.enter_context(running_cluster(setting, "--tls", "--hosts", HOSTS))
+        cluster = stack.enter_context(running_cluster(
+            setting, "--tls", "--hosts", HOSTS, "--memory", "128MiB", "--cache", "128MiB"))
         for host, group in zip(cluster.names("host"), groups):
             cluster.kill(host)
-            size_by_cgroup(cluster, host)
             with group.entered():
                 cluster.up()
         yield cluster
+
+
+def sweep(load: Load, mix: list[Ingredient]) -> int:
+    """Returns how many requests failed, as a flat-out sweep's may. No answer may be wrong."""
+    failed = 0
+    for ingredient in mix:
+        load.take("connect")
+        load.begin("sweep", mix=[ingredient])
+        outcome = load.end("sweep", may_fail=True)
+        progress(f"{ingredient.command} of each {ingredient.dataset.name}: {outcome['seconds']:.0f}"
+                 f" s; {outcome['failed']} failed {outcome['first_failed']}")
+        failed += outcome["failed"]
+    return failed
 
 
 def offer(load: Load, mix: list[Ingredient], rate: int, seconds: float) -> Outcome:
@@ -81,9 +94,9 @@ def harbor(setting: Setting) -> Figures:
     """The rate for each host with p99 of 2 ms to read and 6 to write, from disk, while purging."""
     size = VALUE_BYTES * setting.scale
     strings = Dataset("string", round(0.3 * size / 1000), 1000)
-    pages = Dataset("page", round(0.55 * size / 16_000), 16_000)
+    pages = Dataset("page", round(0.6 * size / 16_000), 16_000)
     hashes = Dataset("hash", round(0.1 * size / 500 / FIELDS), 500, members=FIELDS)
-    series = Dataset("series", round(0.05 * size / 500 / POINTS), 500, trim_to=POINTS)
+    series = Dataset("series", round(SERIES * setting.scale), 32, trim_to=POINTS)
     fill = [Ingredient("HSET", hashes, FIELDS), Ingredient("ZADD rising", series, POINTS),
             Ingredient("MSET", strings, 100), Ingredient("MSET", pages, 4)]
     mix = [Ingredient("GET", strings, 1, 50), Ingredient("GET absent", strings, 1, 5),
@@ -103,9 +116,7 @@ def harbor(setting: Setting) -> Figures:
                      "--interval", f"{interval_s}s")
         with load_on(setting, cluster, "--mixes", "--tenants", TENANTS, "--connections", 240,
                      "--threads", 6) as load:
-            for ingredient in fill:
-                took_s = load.take("sweep", mix=[ingredient])["seconds"]
-                progress(f"filled each {ingredient.dataset.name} in {took_s:.0f} s")
+            failed = sweep(load, fill)
             progress("warming up")
             offer(load, mix, RATES[0], 2 * seconds)
             stored = sum(one["bytes"] or 0 for one in cluster.json("db", "list"))
@@ -116,6 +127,6 @@ def harbor(setting: Setting) -> Figures:
                         "rewritten (MB/s)": rewrites["bytes"] / 1e6 / (time.time() - began),
                         "the latest rewrite (intervals)": rewrites["worst_lateness_s"] / interval_s}
             progress("reading everything back")
-            load.take("connect")
-            load.take("sweep", mix=read_back)
+            figures["failed in filling"] = failed
+            figures["failed in reading back"] = sweep(load, read_back)
     return figures
