@@ -31,6 +31,7 @@ LEAST_DATA_OVER_MEMORY = 25
 TENANTS = 8
 MEMBERS = 200
 SECONDS = 3
+REFUSALS_ALLOWED = 0.02
 THREADS = 3 * CORES
 GETS = "GET: a second"
 
@@ -61,9 +62,14 @@ def data_of(setting: Setting, value_bytes: int) -> Data:
 
 
 def fill(load: Load, data: Data) -> None:
+    """It outruns the disk, so a few writes may be refused. Their keys then read as absent."""
     for ingredient in data.fill:
-        seconds = load.take("sweep", mix=[ingredient])["seconds"]
-        progress(f"filled by {ingredient.command} in {seconds:.0f} s")
+        load.begin("sweep", mix=[ingredient])
+        outcome = load.end("sweep", may_fail=True)
+        if outcome["failed"] > REFUSALS_ALLOWED * outcome["writes"]["count"]:
+            raise BenchmarkError(f"{outcome['failed']} writes failed: {outcome['first_failed']}")
+        progress(f"filled by {ingredient.command} in {outcome['seconds']:.0f} s,"
+                 f" with {outcome['failed']} refused")
 
 
 def stored(setting: Setting, size_bytes: int) -> Figures:
