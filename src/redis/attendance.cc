@@ -11,6 +11,8 @@ constexpr Duration kPulse = kLeastStall * 2 / 3;
 // It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
 constexpr Duration kEchoPause = 20ms;
 constexpr Duration kEchoLimit = 1s;
+// An end that was behind a backlog comes within this of the reply that let reading go on.
+constexpr Duration kEndFollows = 100ms;
 
 }  // namespace
 
@@ -69,11 +71,16 @@ void Attendance::OnPause(bool paused) {
   was_paused_ = was_paused_ || paused;
 }
 
-// A reply says nothing of a later end. But the end of a bulk load comes behind unread input, long
-// after it was sent.
+// A reply says nothing of a later end. But the end of a bulk load waits with its sender, and comes
+// as soon as reading has made room for it.
 void Attendance::OnReply() {
-  if (ended_ || was_paused_) replied_ = runtime_.Now();
-  replied_after_end_ = ended_;
+  replied_after_end_ = ended_ || (was_paused_ && ended());
+  // Even in the same instant, it follows any loss of time that is known by now.
+  if (replied_after_end_ || was_paused_) replied_ = std::max(runtime_.Now(), lost_time_ + 1us);
+  if (ended_ || !was_paused_) return;
+  end_due_.Set(kEndFollows, [this] {
+    if (!ended()) replied_ = Uptime::min();
+  });
 }
 
 bool Attendance::ended() const {
@@ -93,37 +100,37 @@ void Attendance::OnEnd() {
 
 Uptime Attendance::waiting_since() {
   lost_time_ = std::max(lost_time_, stalls_.Ended());
-  if (since_ < lost_time_ + kBacklog) return std::min(since_, lost_time_ - kHeldUp);
-  return since_ - stalls_.Uncounted(since_);
+  if (ended_ && !came_at_) came_at_ = dates_.CameAt(since_, runtime_.Now());
+  const Uptime since =
+      std::min(since_ - stalls_.Uncounted(since_), came_at_.value_or(since_)) - kLeastStall;
+  return since_ < lost_time_ + kBacklog ? std::min(since, lost_time_ - kHeldUp) : since;
 }
 
 bool Attendance::late() {
   const Uptime since = waiting_since();
-  return runtime_.Now() - since >= kLateAfter;
+  return runtime_.Now() - since >= kHeldUp;
 }
 
-bool Attendance::Gone(Uptime replied) {
+bool Attendance::Gone(Duration reply_lasts) {
   if (gone_) return true;
   if (!late() || !ended()) return false;
-  return stream_.broken() || replied < std::max(lost_time_, runtime_.Now() - kHeldUp);
+  const Uptime lapsed = runtime_.Now() - (replied_after_end_ ? reply_lasts : kHeldUp);
+  return stream_.broken() || replied_ <= std::max(lost_time_, lapsed);
 }
 
 // This is asked about a write that has its place. It is enough that its client only stopped
 // sending, however long ago a reply showed that.
-bool Attendance::MayHaveGone() {
-  return gone_ ||
-         (late() && Gone(replied_after_end_ && replied_ >= lost_time_ ? Uptime::max() : replied_));
-}
+bool Attendance::MayHaveGone() { return Gone(24h); }
 
 Result<> Attendance::CheckPresent() {
-  gone_ = Gone(replied_);
+  gone_ = Gone(kHeldUp);
   return Presence();
 }
 
 bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && ended(); }
 
 Task<> Attendance::AwaitEcho() {
-  if (Gone(replied_)) co_return;  // There was no reply to send.
+  if (Gone(kHeldUp)) co_return;  // There was no reply to send.
   const Uptime deadline = runtime_.Now() + kEchoLimit;
   do {
     co_await io::Sleep(runtime_, kEchoPause);

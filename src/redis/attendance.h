@@ -10,6 +10,7 @@
 
 #include <vector>
 
+#include "io/dated.h"
 #include "io/network.h"
 #include "io/runtime.h"
 #include "redis/backend.h"
@@ -17,9 +18,8 @@
 
 namespace neap::redis {
 
-// A shorter stall goes unnoticed. So a request is late by this much before it seems kHeldUp old.
+// A shorter stall goes unnoticed, so every request is taken to have waited this much more.
 inline constexpr Duration kLeastStall = 100ms;
-inline constexpr Duration kLateAfter = kHeldUp - kLeastStall;
 // What is read this soon after a long stall may have lain in the kernel all through it.
 inline constexpr Duration kBacklog = 2 * kHeldUp;
 
@@ -53,8 +53,8 @@ class Stalls {
 // Of one connection.
 class Attendance final : public Caller {
  public:
-  Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream)
-      : runtime_(runtime), stalls_(stalls), stream_(stream) {}
+  Attendance(io::Runtime& runtime, Stalls& stalls, const io::Stream& stream, const io::Dated& dates)
+      : runtime_(runtime), stalls_(stalls), stream_(stream), dates_(dates) {}
 
   // It has answered all that it can, and waits for input.
   void OnIdle();
@@ -89,18 +89,22 @@ class Attendance final : public Caller {
 
  private:
   [[nodiscard]] bool late();
-  [[nodiscard]] bool Gone(Uptime replied);
+  [[nodiscard]] bool Gone(Duration reply_lasts);
   [[nodiscard]] Result<> Presence() const;
 
   io::Runtime& runtime_;
   Stalls& stalls_;
   const io::Stream& stream_;
+  const io::Dated& dates_;
   Uptime since_ = runtime_.Now();  // Of the oldest request that is unanswered.
   Uptime next_since_ = since_;     // Of the input that the parser has yet to look at.
   std::optional<Uptime> idle_since_;
+  std::optional<Uptime>
+      came_at_;  // Its input, by the stream. That is asked only once it has ended.
   Uptime lost_time_ = Uptime::min();
   Uptime replied_ = Uptime::min();  // Only of replies that may have followed its end.
   bool replied_after_end_ = false;  // The last surely did.
+  io::Timer end_due_{runtime_};
   internal::LinkedList<EndWatcher> watchers_;
   bool paused_ = false;
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.
