@@ -36,6 +36,11 @@ These ran once each on 7a274531, on clusters on one machine. Six of the first 61
 
 Not tried: a real S3 server, and data from 0.2.
 
+## Trying to break the fix of 29.180
+
+Two of a new database's first files were deleted on one host, during a clone, a restore, an import by file, a live import, a rewind or a split. Each ran once with etcd paused for 4 s, and once without.
+Without the fix, seven of the twelve stayed stuck, and both rewinds had to be run again. With it (732d059c) all finished, with every key right. The primary stood down in nine. Neither split reached that path.
+
 ## Runs
 
 | seed | program | flags | requests | faults | broken |
