@@ -30,7 +30,9 @@ Duration RunLap(Duration due, Duration work) {
   while (ReadClock(CLOCK_THREAD_CPUTIME_ID) < done_at) {
   }
   const Duration used = ReadClock(CLOCK_PROCESS_CPUTIME_ID) - used_before;
-  return woke - due + std::max(ReadClock(CLOCK_BOOTTIME) - woke - used, Duration::zero());
+  const Duration lost = std::max(ReadClock(CLOCK_BOOTTIME) - woke - used, Duration::zero());
+  // Where cores are shared out by process, it has also waited on behalf of the other threads.
+  return woke - due + Scale(lost, ToSeconds(work) / ToSeconds(std::max(used, work)));
 }
 
 std::uint64_t Seed() {
@@ -212,6 +214,7 @@ void Runtime::Turn() {
   if (count < 0) return;
 
   const Uptime began = Now();
+  MeasureLine(count, began);
   Handle(count);
   if (std::cmp_equal(count, events_.size())) Handle(ReadUrgentEvents());
   // Only now, so that these requests are all run and then all answered. Waking a thread costs more
@@ -224,6 +227,18 @@ void Runtime::Turn() {
   timers_.RunDue(now);
   timers_.RunImmediate();
   turn_times_.Add(Now() - began);
+}
+
+// One that is served goes to the back. So when it comes up again, those behind it joined later.
+void Runtime::MeasureLine(int count, Uptime now) {
+  Uptime since = std::exchange(line_since_, std::nullopt).value_or(now);
+  line_ = now - since;
+  if (std::cmp_less(count, events_.size())) return;
+  for (const epoll_event& event : events_) {
+    auto* const watch = static_cast<Watch*>(event.data.ptr);
+    if (watch != nullptr) since = std::max(since, std::exchange(watch->joined_line_, now));
+  }
+  line_since_ = since;
 }
 
 void Runtime::Handle(int count) {

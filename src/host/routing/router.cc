@@ -274,7 +274,7 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
     place.emplace(write_order_, forward.id, forward.batch,
-                  ForwardedSince(context_.links, *forward.heard, forward.began));
+                  ForwardedSince(context_, *forward.heard, forward.began));
     fence.emplace(replicas_, call_backs_, *place, channel, *forward.heard,
                   forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);
@@ -502,7 +502,7 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     const bool ended = batch.writes && caller != nullptr && caller->ended();
     WriteOrder::Place place(write_order_, id, batch,
                             WaitingSince(batch, caller, started) - (ended ? redis::kHeldUp : 0us));
-    OwnClientFence fence(replicas_, place, out, caller);
+    LocalFence fence(replicas_, place, out, caller);
     if (ended) {
       co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
       NoteStandstill(context_, *caller);
