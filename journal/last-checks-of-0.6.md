@@ -46,8 +46,9 @@ Without the fix, seven of the twelve stayed stuck, and both rewinds had to be ru
 | seed | program | flags | requests | faults | broken |
 | --- | --- | --- | --- | --- | --- |
 | 2900 | bba654b7 | `--upgrade-from` 0.5 | 718,620 | 182 | C14, S12 |
+| 2899 | 732d059c | `--drills 0 --aimed 25 --storm 0`, with only the new drills and late disks | 115,975 | 23 | none |
 
-Seed 2900 was to prove the new drills, on a machine of 32 cores with a load of 60 to 80.
+Those two were to prove the new drills, on a machine of 32 cores with a load of 60 to 80. In seed 2900:
 
 - **C14 was 27.3,** which that program had. A restore had a write that was sent 2.3 s after its moment.
 - **S12 was a new bug, 29.120.** A host came back to a folder that it had left, and a database was dropped 0.1 s later. `purges` then went on saying that the host no longer found that folder. The trial's operator gave it up, as advised, and the host rightly refused to start. Nothing was lost. It was made again with three hosts, and no longer shows with its fix.
