@@ -36,13 +36,19 @@ These ran once each on 7a274531, on clusters on one machine. Six of the first 61
 
 Not tried: a real S3 server, and data from 0.2.
 
+## Trying to break the fix of 29.180
+
+Two of a new database's first files were deleted on one host, during a clone, a restore, an import by file, a live import, a rewind or a split. Each ran once with etcd paused for 4 s, and once without.
+Without the fix, seven of the twelve stayed stuck, and both rewinds had to be run again. With it (732d059c) all finished, with every key right. The primary stood down in nine. Neither split reached that path.
+
 ## Runs
 
 | seed | program | flags | requests | faults | broken |
 | --- | --- | --- | --- | --- | --- |
 | 2900 | bba654b7 | `--upgrade-from` 0.5 | 718,620 | 182 | C14, S12 |
+| 2899 | 732d059c | `--drills 0 --aimed 25 --storm 0`, with only the new drills and late disks | 115,975 | 23 | none |
 
-Seed 2900 was to prove the new drills, on a machine of 32 cores with a load of 60 to 80.
+Those two were to prove the new drills, on a machine of 32 cores with a load of 60 to 80. In seed 2900:
 
 - **C14 was 27.3,** which that program had. A restore had a write that was sent 2.3 s after its moment.
 - **S12 was a new bug, 29.120.** A host came back to a folder that it had left, and a database was dropped 0.1 s later. `purges` then went on saying that the host no longer found that folder. The trial's operator gave it up, as advised, and the host rightly refused to start. Nothing was lost. It was made again with three hosts, and no longer shows with its fix.
