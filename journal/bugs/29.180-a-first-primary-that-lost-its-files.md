@@ -18,3 +18,5 @@
 **Why it was missed.** Every directed test that harmed a first primary also restarted it, and a restart forgets the seed.
 
 **The tests.** `SplittingTest.AChildWhoseFirstFilesVanishAsksItsParentAgain`, and the four of `FirstFilesLost`, for clones and restores. Imports have none of their own.
+
+The seed passes with the fix, but that proves little: a clone in the same run gives up a seed at 10.2 s, and the run differs from there on.
