@@ -41,6 +41,7 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | The fault runs: "no markers seen on disk" | A fifth of the markers were searched for before their deletion, and a starved run plants few | Each is searched for, until one has been seen |
 
 On two cores beside 4 programs that never rest, the test of hoarding failed 6 times of 6 before these changes, and in none of 6 after. Beside 12 it was the same.
+The new test of clients that never read passed 10 times of 10 on a loaded machine, in both of its forms.
 
 The other end-to-end tests were then run once at a load of 60 to 90 on 32 cores, but for those of the model, the package, credentials and faults: 619 passed, and none failed.
 That load was mostly in a few sessions, so it starved them less than the figure says. These still go by the clock, and are the first to suspect:

@@ -89,7 +89,7 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 | `ArchivedSplit.IsNeverRestoredInPart` | It expects a refusal with no primary too, and removes the note before its last restore | Stricter |
 | `OldExpiries.OneThatWasRestoredBeforeTheUpgradeIsAskedAboutThen` | Its restore poses as 0.3's, which did not ask. Today's does (27.21) | As strict |
 | `test_a_tenant_that_hoards_is_refused_and_named` | Its flood lasts for 5 s, and then until the first `OOM`, for up to a minute. The simulated `Accounts.ACrowdIsRefusedThreeSecondsAfterItsShareIsFull` times the wait, to a tenth of a second. A host that never refuses fails the first, and one that waits for 4 s the second | Accepted. It is looser in one thing: the first `OOM` need not come within 5 s of the first byte, which nothing promises. And the simulated test times a claim, not a connection |
-| `test_clients_that_never_read_or_finish_hold_bounded_memory` | At least 192 of 200 requests must be refused, where it was the last one | Stricter |
+| `test_clients_that_never_read_or_finish_hold_bounded_memory` | At least 192 of 200 requests must be refused, where it was the last one. It fails if a tenth of the refusals are not sent. It does not notice a share that is twice too large, which `Accounts.EachUseLeavesRoom...` pins | Stricter |
 | Four tests that shorten an interval; the fault runs | `--yes`; more markers are searched for | No assertion changed |
 | Every end-to-end test | Nodes see a disk that is at least half empty, whatever else is on it | No assertion changed |
 

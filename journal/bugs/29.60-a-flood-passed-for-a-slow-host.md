@@ -45,7 +45,8 @@ Runs of `test_a_tenant_that_hoards_is_refused_and_named` in which a host stepped
 
 | programs beside the cluster, on two cores | before | with 29.60 | and 29.62 |
 | --- | --- | --- | --- |
-| 4 | 3 of 6, twice for its network | 0 of 6 | |
+| 4 | 3 of 6, twice for its network | 0 of 6 | 0 of 6 |
 | 12 | 6 of 6, four times for its network | 4 of 10, all for its processor | 0 of 6 |
 
 With 12, the neighbour's longest wait went from 3.6 to 9.1 s, to 1.2 to 1.7 s.
+With 4, the flood at the HTTP port made a host step aside in its one run with 29.60 alone, and in none of five with both.
