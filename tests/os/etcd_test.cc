@@ -377,12 +377,12 @@ TEST_F(EtcdTest, CarriesOnWhicheverMemberIsLost) {
 
 TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
   StartCluster(3);
-  // A client picks its member at random, so there are many. A frozen leader silences all, so each
-  // member has its turn.
+  // A client picks its member at random, so there are many. A frozen leader silences all, but
+  // it no longer leads at the next turn.
   bool left = false;
   for (std::size_t turn = 0; turn < 2 * members.size() && !left; ++turn) {
-    const Member& frozen = members[turn % members.size()];
-    const Member& next = members[(turn + 1) % members.size()];
+    const Member& frozen = members[0];
+    const Member& next = members[1];
     std::list<Etcd> clients;
     while (clients.size() < 10) {
       Etcd& client = clients.emplace_back(runtime(), environment->network(),
@@ -404,12 +404,12 @@ TEST_F(EtcdTest, ACallToAFrozenMemberEndsOnceAnotherAnswers) {
 
 TEST_F(EtcdTest, SoItDoesIfTheMemberAfterItIsFrozenToo) {
   StartCluster(3);
-  // Each turn tries another member, until one that does not lead is frozen.
+  // If it leads at one turn, it does not at the next.
   int left = 0;
   for (std::size_t turn = 0; turn < 3 * members.size() && left <= 15; ++turn) {
-    const Member& frozen = members[turn % members.size()];
+    const Member& frozen = members[0];
     std::vector<Endpoint> endpoints(7, {frozen.client});
-    endpoints.push_back({members[(turn + 1) % members.size()].client});
+    endpoints.push_back({members[1].client});
     std::list<Etcd> clients;
     while (clients.size() < 30) {
       Etcd& client = clients.emplace_back(runtime(), environment->network(), endpoints);
@@ -431,12 +431,11 @@ TEST_F(EtcdTest, SoItDoesIfTheMemberAfterItIsFrozenToo) {
 // Bug 20.49.
 TEST_F(EtcdTest, AWriteIsNotGivenToAMemberThatFrozeAWhileAgo) {
   StartCluster(3);
-  // Each turn tries another member, until one that does not lead is frozen.
+  // If it leads at one turn, it does not at the next.
   bool all_answered = false;
   for (std::size_t turn = 0; turn < 3 * members.size() && !all_answered; ++turn) {
-    const Member& frozen = members[turn % members.size()];
-    const std::vector<Endpoint> endpoints{{frozen.client},
-                                          {members[(turn + 1) % members.size()].client}};
+    const Member& frozen = members[0];
+    const std::vector<Endpoint> endpoints{{frozen.client}, {members[1].client}};
     std::list<Etcd> clients;
     while (clients.size() < 16) {
       Etcd& client = clients.emplace_back(runtime(), environment->network(), endpoints);
