@@ -39,12 +39,14 @@ It covers `tests/e2e`. The known issues, which are expected to fail, don't have 
 | `test_clients_that_never_read_or_finish...` | It expected the last of 200 large requests to be refused. But clients that never read are closed after 10 s, and whichever requests come just then get their room. In four runs those were 4 to 7, anywhere from the 66th to the 159th | All must be refused but as many as fit. Six runs of the old test on a starved machine passed, so that this is what CI met is likely, and not proved |
 | `test_a_flood_of_jobs_on_large_values` | `db set --interval 1s` asks first if the pool seems too slow for that | `--yes`, there and in three tests like it. Another test is about the question |
 | The fault runs: "no markers seen on disk" | A fifth of the markers were searched for before their deletion, and a starved run plants few | Each is searched for, until one has been seen |
+| `test_the_authority_and_secret_are_replaced...` | It began once the hosts were ready, which takes only two members of etcd. The first step was then rightly refused. A script that holds one member back shows it every time | It waits for all three, as do two tests of etcd |
+| `EtcdTest.ACallToAFrozenMemberEnds...` | It froze each member in turn, to find one that did not lead. The lead could pass to the next one every time: 3 runs of 240 failed | It and two like it freeze the same member again. None of 240 failed |
 
 On two cores beside 4 programs that never rest, the test of hoarding failed 6 times of 6 before these changes, and in none of 6 after. Beside 12 it was the same.
 The new test of clients that never read passed 10 times of 10 on a loaded machine, in both of its forms.
 
 The other end-to-end tests were then run once at a load of 60 to 90 on 32 cores, but for those of the model, the package, credentials and faults: 619 passed, and none failed.
-That load was mostly in a few sessions, so it starved them less than the figure says. These still go by the clock, and are the first to suspect:
+That load was mostly in a few groups of processes, so it starved them less than the figure says. These still go by the clock, and are the first to suspect:
 
 - `test_insight.py` expects a catch-up to end within 2 s of its forecast, and rewrites to come within 15% of theirs.
 - `test_rewrites_settle_on_the_phase...` needs three rewrites in a row that are within 60 ms of their phase.
@@ -64,6 +66,11 @@ That load was mostly in a few sessions, so it starved them less than the figure 
 | 3b6089a5 | the same | Failed in one test of the audit's verdicts, which named a bug that had left the list of promises |
 | 15587574 | light load | `make test` and the known issues passed. It was stopped there, since the new memory of clang-tidy had failed beside it on a source that is built only on request |
 | the next commit | light load | Failed among the known issues: [the first fix of 14.5](bugs/14.1-queues-groups-and-dead-members.md) did not always meet its bound, so that bug is open again |
+| bba654b7 | quiet, with warm caches | **Passed,** in 21 minutes, and again in 22 |
+| [work that was lost](work-that-was-lost.md) | its own sanitizers and clang-tidy beside it, and a quarter of the processor taken | Failed in three end-to-end tests, and in AddressSanitizer's fault run |
+| the tree of bba654b7 | slow: the end-to-end tests took 14 minutes | Failed in three of them, [by chance](#tests-that-failed-by-chance) |
+| d0d60c3b | load of 45 to 70 | `make test` and the known issues passed. It was stopped there, since headers had changed |
+| 67d2eb0a | the same | Failed in `EtcdTest.ACallToAFrozenMemberEnds...`, by chance |
 
 The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
 Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.
