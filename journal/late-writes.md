@@ -93,6 +93,7 @@ and from tests on real processes by a model that had not written the code.
 **A client's end counts unless its write is shown to be young.** Only a client that has ended needs its age known, so only it pays to know it.
 
 1. **The age is an upper bound** (`redis/attendance.h`). Stalls from 0.1 s are added up, and 0.1 s more stands for those that are not seen. Once a client has ended, its socket is asked how long its input lay unread (`io/dated.h`).
+   The kernel dates only the last data, so the waits to be accepted and in epoll's line are measured too.
 2. **The look at such a client waits for another machine's clock** (`host/routing/looks.h`). It asks the neighbours, whose links are always up, and the nearest other. Each answer is held against that peer's last, by its time since boot.
    So neither a wrong wall clock nor a new link hides a pause, which was 28.41.
 3. **A write that was passed starts again** if its primary's clocks stood still meanwhile, or its client has ended since the look.
@@ -110,12 +111,13 @@ Nobody asks at the head of a line. The three checks of 25.1 held on real process
 ### What it costs
 
 - A write is late when it seems 0.4 s old. So a host whose writes take that long holds keys 0.1 s sooner, and a client that only stops sending can get `TRYAGAIN` that much sooner.
-- Each batch that writes costs one `poll`, which took 0.24 us by itself. Its share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
+- Each batch that writes costs one `poll`, which took 0.24 us by itself. Each accepted connection costs a `getsockopt`. Their share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
 - The write of a client that has ended waits for one round trip between hosts, if that host is its primary.
 
 ### Wrong guesses
 
 - **That one peer's wall clock is evidence.** When it stepped forward, every other host refused ended clients for a second: 58 of 361 runs of `nc`. A wall clock now counts only if a second has stepped too, as when several machines wake together.
+- **That a reply and the news of a standstill never share a microsecond.** On real processes they did in 5 of about 40 rounds, and the reply then counted as the later.
 - **That only the drop needs the margin of 0.1 s.** In 1,200 stories, one had a pause of 87 ms and a slow link. The write did not yet hold its key, and the news of the close was on its way.
 - **That the simulation's echo was the kernel's.** It took a reply to a closed socket for delivered, so five stories lost a write that Linux would not have. It now counts those bytes as untaken.
 - **That 27.61 was a late pop.** With five or six shards, both pops were logged after about 0.17 s, and their client closed at 0.61 s. The test pauses the followers so that the pops wait for a clock, and here they went on without those two.

@@ -54,6 +54,14 @@ constexpr int kKeepAliveIntervalSeconds = 5;
 
 Error FromErrno(int code) { return {ErrorKind::kUnknown, std::generic_category().message(code)}; }
 
+// All zero on failure.
+tcp_info InfoOf(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Descriptor OpenSocket(const SocketAddress& address, io::Audience audience) {
@@ -109,9 +117,7 @@ class Connection::Handle final : public io::Stream, public io::Dated {
     return connection.unsent_bytes_ + queued;
   }
   [[nodiscard]] Packets packets() const override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(connection.socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = InfoOf(connection.socket_.get());
     return {info.tcpi_data_segs_out, std::int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups};
   }
   [[nodiscard]] bool broken() const override { return connection.state_ == State::kBroken; }
@@ -122,9 +128,7 @@ class Connection::Handle final : public io::Stream, public io::Dated {
   }
   // The kernel dates only the last data, which may be a later command or the farewell of TLS.
   [[nodiscard]] Uptime CameAt(Uptime read_at, Uptime now) const override {
-    tcp_info info{};
-    socklen_t size = sizeof(info);
-    getsockopt(accepted, IPPROTO_TCP, TCP_INFO, &info, &size);
+    const tcp_info info = InfoOf(accepted);
     const bool lined = connection.lined_at_.load() + kLineMemory > read_at;
     return std::min(now - Duration(info.tcpi_last_data_recv * 1ms),
                     read_at - (lined ? connection.lined_for_.load() : Duration::zero()));
@@ -160,6 +164,8 @@ std::unique_ptr<io::Stream> Connection::Accept(Shared& shared, Descriptor socket
   const bool from_member = guard && !guard->open_to_all();
   auto handle = std::make_unique<Handle>(shared, std::move(guard));
   handle->connection.urgent_ = from_member;
+  // Nothing has been sent, so this counts from when the kernel made the connection.
+  handle->connection.lined_for_ = InfoOf(socket.get()).tcpi_last_data_sent * 1ms;
   handle->accepted = socket.get();
   handle->connection.Attach(std::move(socket));
   handle->connection.OnConnected();
@@ -321,7 +327,7 @@ void Connection::Receive() {
   const ssize_t count =
       recv(socket_.get(), room.data(), std::min({room.size(), kReadBytes, appetite}), 0);
   if (count > 0) {
-    if (shared_->runtime.line() >= kLeastLine) NoteLine();
+    if (shared_->runtime.line() >= kLeastLine || lined_at_.load() == Uptime{}) NoteLine();
     const std::string_view wire(room.data(), count);
     return off_loop ? QueueHandshakeStep(wire) : Deliver(wire);
   }
@@ -371,10 +377,16 @@ void Connection::Deliver(std::string_view wire) {
   OnUnwrapped(plain, std::move(reply));
 }
 
+// Its first data may have waited to be accepted too.
 void Connection::NoteLine() {
   const Uptime now = shared_->runtime.Now();
-  const bool recent = lined_at_.exchange(now) + kLineMemory > now;
-  lined_for_ = std::max(shared_->runtime.line(), recent ? lined_for_.load() : Duration::zero());
+  const Uptime last = lined_at_.exchange(now);
+  const Duration line = shared_->runtime.line();
+  if (last == Uptime{}) {
+    lined_for_ = lined_for_.load() + line;
+  } else {
+    lined_for_ = last + kLineMemory > now ? std::max(line, lined_for_.load()) : line;
+  }
 }
 
 void Connection::OnUnwrapped(const Result<std::string_view>& plain, std::string reply) {

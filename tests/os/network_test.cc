@@ -157,12 +157,10 @@ TEST_P(StreamTest, KnowsHowLongItsInputLayUnread) {
 }
 
 // Its last data is new, so the kernel's date says nothing.
-TEST_F(NetworkTest, AndHowLongItWaitedInLine) {
+TEST_F(NetworkTest, AndHowLongItAndItsListenerWaitedInLine) {
   Listen(Join("ours", false), Audience::kTenants);
   const SocketAddress target = *ResolveLocally(Must(SplitAddress(address)));
   const Descriptor client(socket(AF_INET, SOCK_STREAM, 0));
-  ASSERT_EQ(connect(client.get(), target.get(), target.size), 0);
-  Until([&] { return !accepted.empty(); });
 
   constexpr int kCrowd = 800;
   int served = 0;
@@ -176,14 +174,19 @@ TEST_F(NetworkTest, AndHowLongItWaitedInLine) {
     const Descriptor& ready = always_ready.emplace_back(eventfd(1, EFD_CLOEXEC));
     crowd.emplace_back(runtime, ready.get(), serve).Want(EPOLLIN);
   }
+  ASSERT_EQ(connect(client.get(), target.get(), target.size), 0);
+  Until([&] { return !accepted.empty(); });
   End& server = accepted.front();
   std::optional<Duration> waited;
   server.on_data = [&] {
     const Uptime now = runtime.Now();
-    if (!waited) waited = now - dynamic_cast<const io::Dated&>(*server.stream).CameAt(now, now);
+    if (waited) return;
+    waited = now - dynamic_cast<const io::Dated&>(*server.stream).CameAt(now, now);
+    // Each of the two waits is for two turns or more.
+    EXPECT_GE(runtime.line(), 500ms);
+    EXPECT_GE(waited, runtime.line() + 500ms);
   };
   Until([&] { return waited.has_value(); });
-  EXPECT_GE(waited, 500ms);
 }
 
 struct Stranger {
