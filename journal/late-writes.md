@@ -118,6 +118,8 @@ Nobody asks at the head of a line. The three checks of 25.1 held on real process
 
 - **That one peer's wall clock is evidence.** When it stepped forward, every other host refused ended clients for a second: 58 of 361 runs of `nc`. A wall clock now counts only if a second has stepped too, as when several machines wake together.
 - **That a reply and the news of a standstill never share a microsecond.** On real processes they did in 5 of about 40 rounds, and the reply then counted as the later.
+- **That the first clock to answer is enough** (29.140). Two machines stood still together, and one vouched for the other. The look now waits up to 0.1 s for each clock that is within 50 ms.
+- **That the kernel's date covers the accept queue** (29.141). A later `PING` hid it, so that wait is read as the connection is accepted.
 - **That only the drop needs the margin of 0.1 s.** In 1,200 stories, one had a pause of 87 ms and a slow link. The write did not yet hold its key, and the news of the close was on its way.
 - **That the simulation's echo was the kernel's.** It took a reply to a closed socket for delivered, so five stories lost a write that Linux would not have. It now counts those bytes as untaken.
 - **That 27.61 was a late pop.** With five or six shards, both pops were logged after about 0.17 s, and their client closed at 0.61 s. The test pauses the followers so that the pops wait for a clock, and here they went on without those two.
@@ -131,6 +133,7 @@ In each of these the hosts see just what they would if `echo ... | nc` had sent 
 
 - **Time that no clock saw:** on the network, or in a pause of every clock that the host can hear. That includes a whole cluster on one virtual machine whose wall clock is not put right.
   A pause that only a peer's clock shows must also be longer than the round trip to that peer, and an eighth of the time between two heartbeats.
+  If two wall clocks stand still together, which the promises exclude, the pause is seen only if a third answers within 0.1 s.
 - **A close that follows a reply within 0.1 s, while the host is behind in reading that client.** The end of every large `nc` load comes just so, as reading makes room for it. It counts as a close that has yet to reach its host.
   Only another reply could tell them apart, and there is none to send. To keep a reply's last byte back for that might do it, and was not tried.
 

@@ -223,6 +223,21 @@ TEST(AClosedClientsWrite, NorIfTheOtherHostsWerePausedWithIt) {
   ExpectNewerWriteStands(story);
 }
 
+// Bug 29.140. The first clock to answer may be one that stood still too.
+TEST(AClosedClientsWrite, NorIfAnotherHostsWallClockStoodStillAsWell) {
+  for (const std::size_t follower : {1, 2}) {
+    for (const Duration length : {700ms, 3000ms}) {
+      for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+        ExpectNewerWriteStands({.pauses = {{kPrimary, Kind::kClocksStand, -500us, length},
+                                           {follower, Kind::kClocksStand, -500us, length}},
+                                .logged_in = false,
+                                .followers_latency = 3ms,
+                                .seed = seed});
+      }
+    }
+  }
+}
+
 // Bug 29.22. It waits for the followers' clocks, and its close is behind its input or is not.
 TEST(AClosedClientsWrite, NorIfItsPrimaryStoodStillWhileItWaitedThere) {
   for (const std::size_t entry : {kPrimary, kOutsider}) {

@@ -12,6 +12,9 @@ namespace {
 using replication::Link;
 using Clocks = std::vector<std::shared_ptr<Link>>;
 
+// For each clock that usually answers within half of this.
+constexpr Duration kClockPatience = 100ms;
+
 // Every link is told.
 Uptime LastLeap(const replication::Links& links) {
   return links.all().empty() ? Uptime::min() : links.all().begin()->second->leapt();
@@ -47,6 +50,19 @@ bool Heard(const Clocks& clocks, Uptime asked_after) {
     if (sample.asked > asked_after) heard += sample.clock.earliest < sample.clock.latest ? 1 : 2;
   }
   return heard >= std::min<std::size_t>(clocks.size(), 2);
+}
+
+// Those that have answered may all have stood still too. A peer hangs up on a host that has.
+bool AnyIsDue(const Clocks& clocks, Uptime asked_after, Uptime now) {
+  return now < asked_after + kClockPatience &&
+         std::ranges::any_of(
+             clocks,
+             [&](const auto& link) {
+               const bool alive =
+                   link->channel() != nullptr || link->down_since() + redis::kBacklog > now;
+               return alive && 2 * link->least_trip() <= kClockPatience &&
+                      link->sample().asked <= asked_after;
+             });
 }
 
 Task<> Relay(Signal& from, Signal& to) {
@@ -90,11 +106,17 @@ Task<> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime lim
   Signal answered;
   Scope relays;
   for (const auto& link : clocks) relays.Spawn(Relay(link->renewed(), answered));
-  while (!Heard(clocks, asked_after) && runtime.Now() < limit &&
-         commons.links.ExpectsAnotherClock()) {
+  while (runtime.Now() < limit && commons.links.ExpectsAnotherClock()) {
+    Uptime until = limit;
+    if (Heard(clocks, asked_after)) {
+      if (!AnyIsDue(clocks, asked_after, runtime.Now())) break;
+      until = std::min(limit, asked_after + kClockPatience);
+    }
     Rare<"host: the write of a client that has ended waits for another clock">();
-    for (const auto& link : clocks) link->Want(commons.last_beat + 1);
-    co_await io::WaitAtMost(runtime, limit - runtime.Now(), answered);
+    for (const auto& link : clocks) {
+      if (link->sample().asked <= asked_after) link->Want(commons.last_beat + 1);
+    }
+    co_await io::WaitAtMost(runtime, until - runtime.Now(), answered);
   }
 }
 
