@@ -93,6 +93,7 @@ and from tests on real processes by a model that had not written the code.
 **A client's end counts unless its write is shown to be young.** Only a client that has ended needs its age known, so only it pays to know it.
 
 1. **The age is an upper bound** (`redis/attendance.h`). Stalls from 0.1 s are added up, and 0.1 s more stands for those that are not seen. Once a client has ended, its socket is asked how long its input lay unread (`io/dated.h`).
+   The kernel dates only the last data, so the waits to be accepted and in epoll's line are measured too.
 2. **The look at such a client waits for another machine's clock** (`host/routing/looks.h`). It asks the neighbours, whose links are always up, and the nearest other. Each answer is held against that peer's last, by its time since boot.
    So neither a wrong wall clock nor a new link hides a pause, which was 28.41.
 3. **A write that was passed starts again** if its primary's clocks stood still meanwhile, or its client has ended since the look.
@@ -110,12 +111,15 @@ Nobody asks at the head of a line. The three checks of 25.1 held on real process
 ### What it costs
 
 - A write is late when it seems 0.4 s old. So a host whose writes take that long holds keys 0.1 s sooner, and a client that only stops sending can get `TRYAGAIN` that much sooner.
-- Each batch that writes costs one `poll`, which took 0.24 us by itself. Its share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
+- Each batch that writes costs one `poll`, which took 0.24 us by itself. Each accepted connection costs a `getsockopt`. Their share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
 - The write of a client that has ended waits for one round trip between hosts, if that host is its primary.
 
 ### Wrong guesses
 
 - **That one peer's wall clock is evidence.** When it stepped forward, every other host refused ended clients for a second: 58 of 361 runs of `nc`. A wall clock now counts only if a second has stepped too, as when several machines wake together.
+- **That a reply and the news of a standstill never share a microsecond.** On real processes they did in 5 of about 40 rounds, and the reply then counted as the later.
+- **That the first clock to answer is enough** (29.140). Two machines stood still together, and one vouched for the other. The look now waits up to 0.1 s for each clock that is within 50 ms.
+- **That the kernel's date covers the accept queue** (29.141). A later `PING` hid it, so that wait is read as the connection is accepted.
 - **That only the drop needs the margin of 0.1 s.** In 1,200 stories, one had a pause of 87 ms and a slow link. The write did not yet hold its key, and the news of the close was on its way.
 - **That the simulation's echo was the kernel's.** It took a reply to a closed socket for delivered, so five stories lost a write that Linux would not have. It now counts those bytes as untaken.
 - **That 27.61 was a late pop.** With five or six shards, both pops were logged after about 0.17 s, and their client closed at 0.61 s. The test pauses the followers so that the pops wait for a clock, and here they went on without those two.
@@ -129,6 +133,7 @@ In each of these the hosts see just what they would if `echo ... | nc` had sent 
 
 - **Time that no clock saw:** on the network, or in a pause of every clock that the host can hear. That includes a whole cluster on one virtual machine whose wall clock is not put right.
   A pause that only a peer's clock shows must also be longer than the round trip to that peer, and an eighth of the time between two heartbeats.
+  If two wall clocks stand still together, which the promises exclude, the pause is seen only if a third answers within 0.1 s.
 - **A close that follows a reply within 0.1 s, while the host is behind in reading that client.** The end of every large `nc` load comes just so, as reading makes room for it. It counts as a close that has yet to reach its host.
   Only another reply could tell them apart, and there is none to send. To keep a reply's last byte back for that might do it, and was not tried.
 
