@@ -45,3 +45,16 @@ One case is enough to show that the exception can't go. Let the pool be closed f
 4. It is 58% of the work, so at least 0.58 × 4.1 / 36 = 6.6% is waste.
 
 The exception is wider than this proof. Where 0.05 N is longer than a closed stretch, a scheduler could wait for the pool to open. But it would then plan to ask after the deadline, and Neap steers only earlier.
+
+## Closed clients in 0.6
+
+Version 0.5 promised that a closed client's write is dropped once it had been kept waiting at a host, and listed bugs against that. Drafts of 0.6 said "0.5 s old, for whatever reason".
+[Trying to break that](late-writes.md#writes-that-seemed-young) showed three scenes that a host can't tell from a write that was sent a moment ago, which must run. The manual now states them:
+
+| a write may still follow a newer one if | because |
+| --- | --- |
+| its age was spent on the client's network | No clock of the cluster saw that time |
+| all clocks stood still together, or all that answer within 0.1 s | Likewise |
+| its close came within 0.1 s of a reply, while the host was behind in reading that client | The end of every bulk load looks just so |
+
+None of them was promised in 0.5, but each narrows the drafts' wording, and that of W39 in the audit's list.
