@@ -37,6 +37,7 @@ The scripts are not in the repository.
 | Clients that only stop sending, also through pauses of 0.12 s and steps of one clock | no error | no error |
 | 2,000 clients that time out and reconnect, through five pauses, 3 ms apart | not run | no value fell, and the rate recovered |
 
+The merged build, which also reads links ahead of tenants (29.60), held the scenes, the shapes and 1,202 writes under random pauses.
 The three checks of [25.1](bugs/25.1-late-writes-made-each-other-late.md) held after the fix: 3,843 writes a second after a failover, from 3,840. `reads_by_lease` held on the third of the fix's six builds, and was not tried before the fix.
 
 With three partitions, live clients got eight errors in one run of three after the fix, and one in one run of two before it. All but one were `outcome unknown`. The run with eight had no control beside it, and the two that had one had none.
@@ -72,5 +73,5 @@ No change was lost, and all members came up. The case of [23.60](bugs/23.60-an-o
 
 ## Second readings
 
-The [changed tests](tests-changed-for-0.6.md) of the archive, of etcd's set-up and of hoarding tenants were read, and not run. All are as strict, with one reservation.
+The [changed tests](tests-changed-for-0.6.md) of the archive, of etcd's set-up, of its frozen members and of hoarding tenants were read, and not run. All are as strict, with one reservation.
 The hoarding tenant's first `OOM` may now take 65 s, where it had 5. No page promises the 5 s, and a simulated test holds the promised wait to 3 s, but that test uses no connection.
