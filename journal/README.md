@@ -186,7 +186,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Merging the growth work](merging-the-growth-work.md) | One merge, in which 0.5's mechanism wins and all that is new is format 6 | What is done, what was dropped, and what is left |
 | [The audit of the merge](audit-of-the-merge.md) | Audit splits and the archive under faults, and trace each finding | Every run, and a report that went by one partition |
 | [The last checks of 0.6](last-checks-of-0.6.md) | Audit an old database through splits, rewinds and files, and repeat the audit after the last fixes | Every run, and a folder that was named as lost |
-| [Checks of late writes](checks-of-late-writes.md) | Pause real hosts at each point of a closed client's write, before and after each fix | Losses at default settings, five faults in their fixes, and two that remain |
+| [Checks of late writes](checks-of-late-writes.md) | Pause real hosts at each point of a closed client's write, before and after each fix | Losses at default settings, and seven faults in their first fixes |
 | [Timing the growth work](timing-0.4.md) | Time it beside 0.3 and the baseline | The manual's figures, and three things that got worse |
 | [Figures of earlier builds](earlier-figures.md) | Keep only this version's runs in the manual | The other cases' last figures, with their methods |
 | [Figures that left the manual](further-figures.md) | Give each figure once, for the present version | Shorter pages, with the older tables kept here |

@@ -1,7 +1,7 @@
 # Checks of late writes, of etcd's start, and of changed tests
 
 A model that had written none of the code read the path of a write, and then tried each suspicion on real processes. [One rule for late writes](late-writes.md#writes-that-seemed-young) has the bugs and their fixes.
-This page has the method, every result, and what still loses a write. The machine was overloaded two or three times over throughout.
+This page has the method, every result, and what was not tried. The machine was overloaded two or three times over throughout.
 
 ## The method
 
@@ -54,12 +54,14 @@ With three partitions, live clients got eight errors in one run of three after t
 
 The last showed in about one pause of ten, and never with a trace in the code. It was caught by rounding the host's clock to 20 us, which makes such ties common. That is worth trying on any logic that compares two readings.
 
-## What still loses a write
+## The last two
 
-- **Two machines stand still together, with their clocks (29.140).** If one is the primary and the other answers it first, the write seems young: 2 of 2. The other hosts' clocks would show the pause, but only the first answer is awaited.
-  Two wall clocks are then wrong at once, which the promises exclude. But they also allow any number of such pauses. If every machine stands still, no program can tell.
-- **A new connection at a starved host (29.141).** It waits in line twice, to be accepted and to be read, and only the second is measured. If its client sends more just before it closes, the kernel's date is fresh too.
-  That lost 1 of 4 on the fifth build, behind 9,000 busy sockets.
+5a75978f still lost these. Both held on 2680d5ef, as did the scenes, the shapes, the 2,000 clients, the clients that only stop sending, and 1,437 writes under random pauses. The checks of 25.1 were not repeated on it.
+
+- **Two machines stand still together, with their clocks (29.140).** If one was the primary and the other answered it first, the write seemed young: 2 of 2. With every near clock awaited, 3 of 3 held.
+- **A new connection at a starved host (29.141)** waits in line twice, to be accepted and to be read. Only the second was measured, and a later command refreshed the kernel's date. That lost 1 of 4, and then none of 8.
+
+If every machine stands still with its clocks, the write is lost (2 of 2), and no program can tell. [Closed connections](../docs/tenants.md#closed-connections) states that bound.
 
 ## Not tried
 
