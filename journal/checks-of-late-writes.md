@@ -58,14 +58,14 @@ The last showed in about one pause of ten, and never with a trace in the code. I
 
 5a75978f still lost these. Both held on 2680d5ef, as did the scenes, the shapes, the 2,000 clients, the clients that only stop sending, and 1,437 writes under random pauses. The checks of 25.1 were not repeated on it.
 
-- **Two machines stand still together, with their clocks (29.140).** If one was the primary and the other answered it first, the write seemed young: 2 of 2. With every near clock awaited, 3 of 3 held.
+- **Two machines stand still together, with their clocks (29.140).** If one was the primary and the other answered it first, the write seemed young: 2 of 2. With every near clock awaited, 3 of 3 held. So did three machines of four, and two with the others 70 ms away.
 - **A new connection at a starved host (29.141)** waits in line twice, to be accepted and to be read. Only the second was measured, and a later command refreshed the kernel's date. That lost 1 of 4, and then none of 8.
 
 If every machine stands still with its clocks, the write is lost (2 of 2), and no program can tell. [Closed connections](../docs/tenants.md#closed-connections) states that bound.
 
 ## Not tried
 
-Pops, a forwarder of 0.5, a pause that drops packets, delay between a client and its host, and a write at a desk that is known to be open.
+The crowd of sockets with two shards, since that host refused one tenant's 4,000 connections. Pops, a forwarder of 0.5, a pause that drops packets, delay between a client and its host, and a write at a desk that is known to be open.
 
 ## How etcd's members start
 
