@@ -93,6 +93,12 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 | Four tests that shorten an interval; the fault runs | `--yes`; more markers are searched for | No assertion changed |
 | Every end-to-end test | Nodes see a disk that is at least half empty, whatever else is on it | No assertion changed |
 
+Three more, which the same second reader found as strict:
+
+- The tests of credentials, and two of etcd, wait for all of etcd's members before they begin.
+- Three of `EtcdTest` freeze the same member at each turn. [Both](quick-ci.md#tests-that-failed-by-chance) had failed by chance.
+- The simulated network counts bytes that were sent to a closed socket as untaken, as Linux does.
+
 ## What is less
 
 - A last machine refuses what needs the time, where a worker's clock used to serve. The tests pin the refusal.
