@@ -1,5 +1,6 @@
 // One machine's wrong clock has one vote, whatever runs on that machine.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/backup_folder.h"
@@ -82,6 +83,40 @@ TEST_F(OneWrongClock, ThatIsSlowAndTheOperatorsTooSparesNoDeletion) {
   EXPECT_FALSE(rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/false)).done());
   rig.Start(2);
   rig.world().RunFor(30s);
+  EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
+}
+
+// While only two clocks are heard and they differ, the database's time lags, and a purge goes by
+// that. The time that it reports is true, and the next purge takes the key.
+TEST_F(OneWrongClock, NorShouldItSpareAKeyThatHasJustExpired) {
+  Rest();
+  for (const std::size_t host : {0, 3, 4}) rig.machine(host).Kill();
+  rig.world().consensus().SetOwnClock(false);
+  rig.MoveWorker("host-0:9");
+  SetError(-900ms);
+  rig.Start(0);
+  rig.world().RunFor(30s);
+  const Instant ends = rig.world().WallTime() + 3s;
+  ASSERT_EQ(rig.Do(0, {"SET", "secret", "a-doomed-value", "EX", "3"}), "OK");
+  for (const std::size_t host : {1, 2}) rig.machine(host).Kill();
+  rig.Start(1);
+  rig.world().RunFor(ends + 300ms - rig.world().WallTime());
+
+  Promise<Result<Purge>> purged;
+  Scope purging;
+  purging.Spawn([](Rig& rig, Promise<Result<Purge>> purged) -> Task<> {
+    purged.Set(co_await PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
+  }(rig, purged));
+  rig.world().RunFor(100ms);
+  rig.Start(2);
+  const Purge purge = rig.world().Run(purged.Get()).value();
+  ASSERT_TRUE(purge.done());
+  const std::vector<std::string> left = rig.Search("a-doomed-value");
+  EXPECT_TRUE(left.empty() || purge.requested < ends);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, IsEmpty()) << "bug 29.2", "bug 29.2");
+
+  rig.world().RunFor(10s);
+  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
