@@ -163,6 +163,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [The drill at growing sizes](drill-at-size.md) | Time it on 75, 300 and 1,200 hosts of one machine | Creating slows as hosts are added, so only the smallest ended |
 | [The drill of version 0.1](drill-of-0.1.md) | 24,000 tenants on 250 machines, through a power loss | Nothing was lost, and the pool peaked at 1.83 times its average |
 | [Four questions for many machines](many-machines.md) | Rates, repair, the promises and costs, on separate machines | 8 primaries write 6.9 times as much as one |
+| [Version 0.6 on many machines](many-machines-0.6.md) | The promises through a real power loss, and `harbor` | Nothing was lost, and purges kept their bounds. A host serves 7,000 to 10,000 a second from disk, not 42,000 |
 | [Where the time goes](where-the-time-goes.md), and [in full](where-the-time-goes-in-full.md) | The main job on 1,200 hosts, beside its limits | The machines mostly wait, for etcd |
 | [A newcomer's walk-through](walk-through.md) | Follow the manual as written, from a fresh clone and from the package | Four stumbles and four untrue statements mended |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
