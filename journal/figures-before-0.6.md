@@ -180,3 +180,39 @@ One database has **13.1 GB of values, 6.6 GB as stored**, with default slices an
 
 No answer was wrong among 36 million requests. About a second's worth failed around the failover, and none at any other time. The files settled at 1.2 times the live data, and no deleted data was over 22 minutes old.
 The machine was compiling throughout, which decides the latencies. The first three hosts had their folders in memory, and memory climbs after the move because the fourth had a larger cache.
+
+## A power loss and a lost zone
+
+This is [the run of 1483aea](many-machines.md) on separate machines, of two cores each.
+
+| | |
+| --- | --- |
+| machines | 25 in five zones, with 50 hosts and 25 workers. Three more for etcd, one for clients, and one for the archive |
+| data | 24,000 tenants of three families, with 4 GiB of values |
+| schedule | an interval of 20 minutes, and a pool of twice the average load |
+| load | 11,000 checked requests a second: strings, collections and a partitioned tenant |
+
+Hosts, workers and etcd lost their power and unsynced writes for an interval, and returned at random within two minutes.
+Ten minutes later a zone went silent and lost its power for a minute, while the partitioned tenant split from 8 to 16. It was run once.
+
+| promise | result |
+| --- | --- |
+| no acknowledged write is lost | every key read back right, in five tenants after a rewind from the archive |
+| no stale read | a history of 1.2 million operations is linearizable, and no answer was wrong |
+| every file is rewritten in time | yes. Deleted values were found on the disks 215,974 times before, and 0 times at the end |
+| a flat load, and little waste | waste fell to 1.1%. **The peaks passed 2 and 1.15,** as below |
+| phases survive | none changed, in five clones and five moved tenants either |
+
+Each cell below is measured, then **simulated** with no lost zone. Peak is over the average load, and lateness is in intervals.
+
+| interval | peak | waste | lateness |
+| --- | --- | --- | --- |
+| first | 2.10; 2.11 | 15.7%; 18.7% | 0.566; 0.571 |
+| second | 1.27; 1.18 | 2.8%; 0.4% | 0.004; 0.003 |
+| third | 1.21; 1.18 | 1.1%; 0.0% | 0.005; 0.003 |
+
+So this run does not show the [bounds on peaks](../docs/promises.md#load-and-waste), and the simulator misses them too on this fleet. They need about 100,000 slices and no very large tenant; here most of 72,000 families had one slice, and one tenant had 6% of the data.
+[Version 0.1](drill-of-0.1.md), with 320,000 slices on 250 machines, peaked at 1.83 and then 1.06.
+
+The machines were about 80% busy, and write p99 was 75 ms in the median window. Live traffic last failed 4 s after the last machine's return.
+When the zone went, clients of another zone waited up to 5.4 s. Those connected to it waited for their own 30 s timeout.

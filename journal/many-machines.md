@@ -65,7 +65,7 @@ Seven receivers gave only 2.3 times one. Replicas of 34 MiB are too small to tel
 
 ## c: the promises
 
-[The manual](../docs/drill.md#a-power-loss-and-a-lost-zone) has the setting and the verdicts. Besides those:
+[The manual](figures-before-0.6.md#a-power-loss-and-a-lost-zone) has the setting and the verdicts. Besides those:
 
 - The load was 6,000 requests a second on 2,000 tenants, 3,000 of the mix on 12, and 2,000 on the partitioned one. 40 more databases had histories recorded. The archive was SeaweedFS, with a `--keep` of one interval.
 - The zone was lost at 0.59 intervals, at the end of the catch-up and not early in it as planned. The split then took 18 s, against 1.8 s when calm. No machine was destroyed.

@@ -2,7 +2,7 @@
 
 It was to be version 0.4, and this page and its neighbours call it that. It was [merged into 0.6](merging-the-growth-work.md) instead.
 
-These are the runs behind [Performance](../docs/performance.md). Each commit had a fresh 32-vCPU VM. Version 0.3 is c50e703, and the baseline 5e6c4b9.
+These are the runs behind [the figures before 0.6](figures-before-0.6.md). Each commit had a fresh 32-vCPU VM. Version 0.3 is c50e703, and the baseline 5e6c4b9.
 "Waited" is the seconds that the VM's processors waited for its host's, for each batch of cases.
 
 | commit | cases | waited |

@@ -1,7 +1,7 @@
 # Three benchmarks for speed work
 
 The older benchmarks sent mostly `GET` and `SET`, to data in memory, beside peers with one leader. `wide`, `mixed` and `cold` cover the rest.
-[Performance](../docs/performance.md#every-command-a-realistic-mix-and-cold-data) has their commands and headlines.
+[Another page](figures-before-0.6.md#every-command-a-realistic-mix-and-cold-data) has their commands and headlines.
 
 ## Knowing every answer
 
@@ -19,7 +19,7 @@ Only the form of a `SCAN` page and of a stream id is checked. `DBSIZE` is left o
 
 ## What is weak
 
-- **Kvrocks's writes in `wide` are not its best.** About 850 a second on 256 connections is what a `WAIT` that nearly always runs to its limit gives. With one leader, `cores-set` gets 30,000. The cause is not known.
+- **Kvrocks's writes in `wide` are not its best.** About 850 a second on 256 connections is what a `WAIT` that nearly always runs to its limit gives. With one leader, `cores-set` gets 30,000. [The cause was in the benchmark](timing-0.6.md#kvrockss-writes-had-stalled-by-our-mistake).
 - `mixed` can stop low. Two unlucky first probes cap it at 10,800, as happened to the writing mix at 3eb4e98. Take that figure as a lower bound.
 - `mixed` and `cold-1kb` have one run each. `cold-100b`, and cgroups of version 2, have not been run.
 
