@@ -1,6 +1,6 @@
 # Figures that were not taken again for 0.6
 
-The manual had these until [0.6 was timed](timing-0.6.md). All were measured, on a 32-vCPU AMD EPYC VM, in one run each unless they say otherwise.
+The manual had these until [0.6 was timed](timing-0.6.md). Unless they say otherwise, all were measured in one run each, on a 32-vCPU AMD EPYC VM.
 
 The sections up to the archive are of a development build, which was not optimized, lacked the fixes of 0.5 and 0.6, and [joined small batches](rounds.md) of several connections.
 That made `SET`s up to half as fast again with a few tenants. [Timing the growth work](timing-0.4.md) names the commit of each case.
@@ -216,3 +216,15 @@ So this run does not show the [bounds on peaks](../docs/promises.md#load-and-was
 
 The machines were about 80% busy, and write p99 was 75 ms in the median window. Live traffic last failed 4 s after the last machine's return.
 When the zone went, clients of another zone waited up to 5.4 s. Those connected to it waited for their own 30 s timeout.
+
+## 1,200 hosts
+
+These are of commit 3df18ca1, with 1,200 hosts on 150 machines of eight cores, and 24,000 databases. [Another page](where-the-time-goes.md) shows where the time went.
+
+| | |
+| --- | --- |
+| `status` | 11 s, and 16 s under load. It found every node up |
+| 2,000 creations; 22,000 more | 17 s; 68 s |
+| a restart of everything, with no clients | 63 s, of which etcd's start was 40 |
+| the same, with 30,000 connections retrying | **it did not end** in four minutes |
+| skewed requests a second with none failing | 448,000. The next step, of 960,000, had failures |
