@@ -1,7 +1,7 @@
 # Shortening the manual
 
 **The problem.** At bba654b7 the README had 3,265 words, two thirds of them open bugs, and with `docs/` it came to 68,000 by `wc -w`. Pages had gained a sentence for each fix, and said "from format 5" where a reader only wants today.
-The aim was a README of about 1,000 words, and under 55,000 in all.
+The aim was a README of about 1,000 words, and under 55,000 in all. It came to about 1,100 and 54,750.
 
 ## What was done
 
