@@ -60,7 +60,7 @@ What else it showed:
 - **The restart missed its 20 s (17.61).** Live traffic last failed 20 to 25 s after the last machine's return. The last member of etcd returned 3 s before that machine, and none may start without it. The three then opened their data one after another, 6.4 s each, and the first rewrite was asked for at 14 s.
 - **A lost zone paused writes for 5.2 s,** for clients of another zone. The promise of about 2.5 s leaves out hosts that are short of CPU, or have 3,000 replicas as these did. Clients of the lost zone waited for their own 30 s timeout. The split took 12 s.
 - **Hosts stepped aside 52 times** in the first 50 minutes (27.31). Each time, about 3,000 databases were a copy short. Searching the disks set some of that off.
-- **The pool refused 106,507 requests in the first interval,** where the simulator expected 779. All 24 slots were busy, while `status` called the pool 52 to 62% full. The guess is that a job of 27 KB holds its slot for longer than its bytes account for.
+- **The pool refused 106,507 requests in the first interval,** where the simulator expected 779. All 24 slots were busy, while `status` called the pool 52 to 62% full. The guess is that a job of 27 KB holds its slot for longer than its bytes account for. That is bug 29.80, which has no test.
 - Write p99 in the median window was 36 ms before the power loss, 240 ms in the catch-up, 170 ms just after it, and 100 ms at the end. After the catch-up the servers were about half idle. That rise was not traced. The mix got `TRYAGAIN overloaded` about 1,200 times in the catch-up, and 2,100 times later.
 
 ## b: `harbor`
