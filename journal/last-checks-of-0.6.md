@@ -52,3 +52,21 @@ Those two were to prove the new drills, on a machine of 32 cores with a load of 
 
 - **C14 was 27.3,** which that program had. A restore had a write that was sent 2.3 s after its moment.
 - **S12 was a new bug, 29.120.** A host came back to a folder that it had left, and a database was dropped 0.1 s later. `purges` then went on saying that the host no longer found that folder. The trial's operator gave it up, as advised, and the host rightly refused to start. Nothing was lost. It was made again with three hosts, and no longer shows with its fix.
+
+## The final audit
+
+Three fresh seeds ran at once on 1c360849, each once and at the default lengths. **The machine was not quiet:** CI and the simulation ran beside them, and its load was 42 to 123 on 32 cores. Each run had splits and the archive on, and took 20 to 24 minutes with its judging.
+
+| seed | flags | requests | faults | loops waited for a core | held, in part, open bug, unchecked | broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2901 | `--upgrade-from` 0.5 (1509e6ae) | 671,112 | 179 | 34% | 71, 35, 26, 59 | **S3, S5** |
+| 2902 | none | 818,083 | 147 | 39% | 72, 35, 28, 58 | none |
+| 2903 | `--crowded` | 795,321 | 164 | 40% | 70, 34, 24, 59 | **B4, B5, B9, P1, P2, P8** |
+
+None showed a lost write, a wrong answer, a misdated restore or a false claim of purging. But two broke promises about time, so the audit did not pass. Some deadlines in 2901 and 2902 fell between two searches of the disks, and count as unchecked.
+
+| promise | what was seen | how far it was traced |
+| --- | --- | --- |
+| S3 | A host whose disk became slow was still in sync 10 s later, where about 5 s are promised. Writes took 0.3 s or more meanwhile | **A new bug, 29.121, which is open.** The upgrade had restarted that host 2.5 s before. A host takes its first 3 s for its usual speed (`Gauge`). On three hosts, a disk that slowed 0.5, 1.5 or 2.5 s after the start was still in sync 12 s later. One that slowed after 8 s left within 3 s. Version 0.5 does the same |
+| S5 | During a SIGTERM, one write took 0.73 s, where about 0.2 s are promised. It succeeded | Its database had no replica on the host that was stopped, and its requests had begun to wait 0.1 s before the signal. Its primary changed at about that time, back to a host whose disk the previous drill had stalled. That handover is the likely cause. Why it took 0.9 s is not known |
+| B4, B5, B9, P1, P2, P8 | At an interval of seconds, files of `packed` stayed up to 9.3 s past their deadline, with their deleted values | The two that were traced left all three replicas together, so their rewrite was late, and no host kept a leftover. It followed several faults of that database's hosts within 18 s, while loops waited for a core for 41% of the time. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), and the [late hash fields](audit-of-the-merge.md#why-hash-fields-were-the-ones-that-came-late) of the same tenant. It was not proved on a quiet machine |
