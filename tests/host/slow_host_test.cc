@@ -449,6 +449,18 @@ TEST_F(SlowHostTest, NorIsOneThatWasAlwaysFarAway) {
   EXPECT_EQ(cluster.InSync().size(), 3);
 }
 
+// It takes that for its usual speed.
+TEST_F(SlowHostTest, OneWhoseDiskSlowsJustAfterItsStartShouldStepAsideToo) {
+  const Duration usual = WriteFor(10s);
+  cluster.machine(2).Kill();
+  cluster.Start(2);
+  WriteFor(1s);
+  SlowDisk(2);
+  WriteFor(15s);
+  const Duration slowest = WriteFor(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 2 * usual) << "bug 29.121", "bug 29.121");
+}
+
 // In a large fleet a tenth of the hosts are then aside at any time, and not always the same ones.
 TEST_F(SlowHostTest, OneThatIsSlowNowAndThenShouldNotLeaveItsDatabasesShortForLonger) {
   WriteFor(10s);
