@@ -1,5 +1,6 @@
 #include "torture/rewinds.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "admin/erasing.h"
@@ -27,6 +28,14 @@ std::string Key(std::size_t number) {
   int key = 0;
   while (!slots.Contains(SlotOf(std::to_string(key)))) ++key;
   return std::to_string(key);
+}
+
+// Whether it is starting, or has a failed folder for which it will be restarted.
+bool IsBeingTended(const Node* node) {
+  if (node->destroyed || node->folders < 2) return false;
+  const auto failed = [](const replication::Context& folder) { return folder.failure.has_value(); };
+  return node->host == nullptr || !node->listed() ||
+         std::ranges::any_of(node->host->replicas().contexts(), failed);
 }
 
 }  // namespace
@@ -178,6 +187,9 @@ Task<Result<>> Rewinds::TidyUp() {
   if (std::exchange(created_, false)) {
     const Uptime deadline = runtime_.Now() + kServeWithin;
     while (!co_await Read(kName) && runtime_.Now() < deadline) co_await io::Sleep(runtime_, kPause);
+    // The next read has only one try, so it must not meet a restart that the operator makes.
+    while (std::ranges::any_of(cluster_.hosts(), IsBeingTended) && runtime_.Now() < deadline)
+      co_await io::Sleep(runtime_, kPause);
     const Result<Numbers> found = co_await Read(kName);
     if (!found)
       co_return admin::NotYet("a database that may have been rewound does not serve\n{}",
