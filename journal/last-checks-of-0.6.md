@@ -70,3 +70,33 @@ None showed a lost write, a wrong answer, a misdated restore or a false claim of
 | S3 | A host whose disk became slow was still in sync 10 s later, where about 5 s are promised. Writes took 0.3 s or more meanwhile | **A new bug, 29.121, which is open.** The upgrade had restarted that host 2.5 s before. A host takes its first 3 s for its usual speed (`Gauge`). On three hosts, a disk that slowed 0.5, 1.5 or 2.5 s after the start was still in sync 12 s later. One that slowed after 8 s left within 3 s. Version 0.5 does the same |
 | S5 | During a SIGTERM, one write took 0.73 s, where about 0.2 s are promised. It succeeded | Its database had no replica on the host that was stopped, and its requests had begun to wait 0.1 s before the signal. Its primary changed at about that time, back to a host whose disk the previous drill had stalled. That handover is the likely cause. Why it took 0.9 s is not known |
 | B4, B5, B9, P1, P2, P8 | At an interval of seconds, files of `packed` stayed up to 9.3 s past their deadline, with their deleted values | The two that were traced left all three replicas together, so their rewrite was late, and no host kept a leftover. It followed several faults of that database's hosts within 18 s, while loops waited for a core for 41% of the time. That fits [16.161](bugs/16.161-late-rewrites-in-the-audit.md), and the [late hash fields](audit-of-the-merge.md#why-hash-fields-were-the-ones-that-came-late) of the same tenant. It was not proved on a quiet machine |
+
+## Fresh seeds
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| bba654b7 | 29000001 to 29003000 | 29000324 is [29.1](bugs/29.1-two-replicas-and-two-failed-folders.md), which is open. 29001545 was 29.180, which is fixed. 29002530 and 29002598 passed the sweep's limit of 60 s of CPU, and each passes alone in 67 s |
+| 1c360849, the last change to `src/` | from 29100001 | Five of the first 2,524, below. The sweep of 10,000 had not ended when this was written |
+
+So **10,000 fresh seeds do not pass.** None of the five lost data.
+
+| seed | what it is |
+| --- | --- |
+| 29101224 | [29.2](bugs/29.2-a-purge-by-a-lagging-time.md), open: a purge spared a key that had just expired |
+| 29101241 | [29.190](bugs/29.190-a-check-that-met-a-restart.md), a fault of the check, which is mended |
+| 29101523 | 11.14, open: two replicas, while the only other host was being drained |
+| 29102441 | The kind of 11.12, open: a purge was 3.3 s late at a slow primary, at an interval of 8 s |
+| 29102524 | 29.193, open: a stall emptied a folder's list of former folders |
+
+## The outside cases of known bugs
+
+They ran on 1c360849, eight at a time, at a load of about 70. Of the 304 that had ended when this was written, 286 held. One more was still running.
+
+| cases | outcome |
+| --- | --- |
+| 13 | They need [a mode that has gone](tests-changed-for-0.6.md#outside-cases-that-can-no-longer-run-as-written), such as one replica, or 0.3 beside this version |
+| 13.2, 13.6 | Both are open bugs. 13.6 held when it was run again, on this program and on bba654b7 |
+| 25.16 | It could not set its scene, then or at a second try: no later snapshot came in 20 s. Three tries at a lower load held. The cause was not traced |
+| 5.2, 6.7 | They could not set their scenes, so they are unchecked. Nor can they on bba654b7 |
+
+Of `make soak`, only the seeds had run by then.

@@ -92,7 +92,7 @@ A *pair* is a database whose two replicas share a machine, and so its clocks and
 | `test_clients_that_never_read_or_finish_hold_bounded_memory` | At least 192 of 200 requests must be refused, where it was the last one. It fails if a tenth of the refusals are not sent. It does not notice a share that is twice too large, which `Accounts.EachUseLeavesRoom...` pins | Stricter |
 | Four tests that shorten an interval; the fault runs | `--yes`; more markers are searched for | No assertion changed |
 | Every end-to-end test | Nodes see a disk that is at least half empty, whatever else is on it | No assertion changed |
-| The simulation's last read of a rewound database | It waits for the operator's restart of a host with a failed folder ([29.190](bugs/29.190-a-check-that-met-a-restart.md)) | The same limit and one try, by its author's reading alone |
+| The simulation's last read of a rewound database | It waits for the operator's restart of a host with a failed folder ([29.190](bugs/29.190-a-check-that-met-a-restart.md)) | As strict: the same limit, and one try |
 
 Three more, which the same second reader found as strict:
 
