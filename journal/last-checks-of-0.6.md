@@ -90,7 +90,7 @@ So **10,000 fresh seeds do not pass.** None of the five lost data.
 
 ## The outside cases of known bugs
 
-They ran on 1c360849, eight at a time, at a load of about 70. Of the 304 that had ended when this was written, 286 held. One more was still running.
+They ran on 1c360849, eight at a time, at a load of about 70. Of 305, 287 held. So did the three on 0.5's data and cluster.
 
 | cases | outcome |
 | --- | --- |

@@ -111,7 +111,7 @@ Nobody asks at the head of a line. The three checks of 25.1 held on real process
 ### What it costs
 
 - A write is late when it seems 0.4 s old. So a host whose writes take that long holds keys 0.1 s sooner, and a client that only stops sending can get `TRYAGAIN` that much sooner.
-- Each batch that writes costs one `poll`, which took 0.24 us by itself. Each accepted connection costs a `getsockopt`. Their share of a benchmark was not measured. An idle loop wakes 15 times a second for its pulse, and not eight.
+- Each batch that writes costs one `poll`, which took 0.24 us by itself. Each accepted connection costs a `getsockopt`. With the other last fixes, they [probably cost a tenth](timing-0.6.md#what-the-last-fixes-cost). An idle loop wakes 15 times a second for its pulse, and not eight.
 - The write of a client that has ended waits for one round trip between hosts, if that host is its primary.
 
 ### Wrong guesses

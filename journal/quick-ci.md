@@ -72,7 +72,8 @@ That load was mostly in a few groups of processes, so it starved them less than 
 | d0d60c3b | load of 45 to 70 | `make test` and the known issues passed. It was stopped there, since headers had changed |
 | 67d2eb0a | the same | Failed in `EtcdTest.ACallToAFrozenMemberEnds...`, by chance |
 | the next commit | load of 50 to 110 | Failed in one end-to-end test: a link to a journal page that was not yet committed |
-| 1c360849, with later docs and tests | load of 60 to 70 | The later stages, by hand. ThreadSanitizer and clang-tidy passed |
+| 1c360849, with later docs and tests | load of 60 to 70 | The later stages, by hand. Both sanitizers and clang-tidy passed |
+| c376f85d | load of about 50 | The simulated tests passed. It was stopped there, to add a figure to the docs |
 
 The outside cases of known bugs ran on e26de46f too, at a load of about 120. All 17 of lost data and wrong answers hold, and 263 of the 268 of earlier bugs.
 Two of the rest need [a mode that has gone](tests-changed-for-0.6.md), two judge the length of a pause (13.2 and 13.3), and that of 4.5 could not set its scene.

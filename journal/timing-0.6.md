@@ -28,7 +28,24 @@ The baseline, 5e6c4b9, ran under its own copy of the benchmark and load generato
 | rewritten per worker CPU-second (MB) | 147; 148; 145 | 438; 412; 434 | 338; 326; 362 | 383; 404; 442 |
 
 The first two columns are of one VM, and the last two of another. The rate is 2.0 times the baseline's, and 1.6 times 0.5's. With rewrites running, write p99 is within the noise of both, and worse than the baseline's in two pairs of three.
-67d2eb0a has 0.88 of bba654b7's rate. They were not run against each other, so it is not known whether the VM or the fixes cost that.
+67d2eb0a has 0.88 of bba654b7's rate. Those were on different machines, so the two were then timed against each other.
+
+## What the last fixes cost
+
+These are release builds of bba654b7 and 1c360849, alternately, in thousands a second. Every run is shown.
+
+| | bba654b7 | 1c360849 | medians |
+| --- | --- | --- | --- |
+| `SET`, one database | 43.5, 42.5, 47.6 | 39.1, 45.5, 36.9 | 0.90 |
+| `SET`, 24 databases | 54.3, 52.9, 53.1 | 45.6, 51.7, 47.8 | 0.90 |
+| pipelined, one | 268, 358, 357 | 293, 322, 323 | 0.90 |
+| pipelined, 24 | 389, 445, 492 | 389, 414, 436 | 0.93 |
+| main job, rewrites running | 146, 104, 124 | 112, 104, 132 | 0.90 |
+| main job, paused | 149, 133, 144 | 115, 123, 131 | 0.85 |
+| write p99, running (ms) | 2.99, 4.49, 24.5 | 8.60, 3.71, 3.17 | |
+
+**They probably cost a tenth,** though only two pairs of ranges don't overlap. The fixes were timed together, and not profiled.
+The suspects are [the rule for late writes](late-writes.md#writes-that-seemed-young), with its `poll` for each batch and larger coroutines, and the second look at members' links in a full turn. Neither explains the pipelined rows well.
 
 ## Kvrocks's writes had stalled by our mistake
 
