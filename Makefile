@@ -26,7 +26,7 @@ CXX_FILES = $(shell find src tests tools -name '*.cc' -o -name '*.h')
 JS_FILES = $(shell find src tests -name '*.js')
 SHELL_FILES = $(shell grep -rlE '^.!/bin/(ba)?sh' .ci packaging tools) packaging/neap.bash
 ESLINT := build/eslint
-LAST_RELEASE := 1509e6ae
+LAST_RELEASE := c0af9936
 SINCE ?= $(LAST_RELEASE)
 # The commit chooses them, so that each change meets new ones.
 SEEDS ?= $(shell first=$$(( 0x$$(git rev-parse --short=6 HEAD) * 10000 )); echo $$first..$$(( first + 2999 )))
@@ -132,7 +132,7 @@ style: $(ESLINT)/node_modules
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict --explicit-package-bases tools
 	$(PYTHON) tools/check/torture/plant.py --check
-	$(PYTHON) tools/check/layouts.py 1509e6ae
+	$(PYTHON) tools/check/layouts.py $(LAST_RELEASE)
 	PATH="$(NODE)/bin:$$PATH" $(ESLINT)/node_modules/.bin/eslint --config $(ESLINT)/eslint.config.js $(JS_FILES)
 	shellcheck $(SHELL_FILES)
 

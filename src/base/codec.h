@@ -128,6 +128,9 @@ class Encoder {
     if constexpr (requires { T::kFieldsInV5; }) {
       if (format <= Format::kV5) return T::kFieldsInV5;
     }
+    if constexpr (requires { T::kFieldsInV6; }) {
+      if (format <= Format::kV6) return T::kFieldsInV6;
+    }
     return boost::pfr::tuple_size_v<T>;
   }
 
@@ -142,6 +145,9 @@ class Encoder {
       // on. The simulation checks that there is no other cause.
       if constexpr (requires { T::kFieldsInV5; }) {
         if (fields > T::kFieldsInV5) Rare<"codec: a field of format 6">();
+      }
+      if constexpr (requires { T::kFieldsInV6; }) {
+        if (fields > T::kFieldsInV6) Rare<"codec: a field of format 7">();
       }
       return fields;
     }

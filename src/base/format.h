@@ -8,12 +8,12 @@
 
 namespace neap {
 
-enum class Format : std::uint8_t { kV1 = 1, kV2 = 2, kV3 = 3, kV4 = 4, kV5 = 5, kV6 = 6 };
+enum class Format : std::uint8_t { kV1 = 1, kV2 = 2, kV3 = 3, kV4 = 4, kV5 = 5, kV6 = 6, kV7 = 7 };
 
 // A cluster runs at a format between these two. Data in an earlier one is still read, but its
 // cluster must be upgraded while it is stopped.
 inline constexpr Format kOldestLiveFormat = Format::kV5;
-inline constexpr Format kNewestFormat = Format::kV6;
+inline constexpr Format kNewestFormat = Format::kV7;
 
 constexpr int NumberOf(Format format) { return static_cast<int>(format); }
 

@@ -8,7 +8,7 @@
 
 namespace neap {
 
-// "0.6.0"
+// "0.7.0"
 [[nodiscard]] const char* Version();
 
 // The newest format that a node of that version can read. Absent if this program does not know it.
@@ -19,6 +19,7 @@ namespace neap {
   if (version.starts_with("0.4.")) return Format::kV4;
   if (version.starts_with("0.5.")) return Format::kV5;
   if (version.starts_with("0.6.")) return Format::kV6;
+  if (version.starts_with("0.7.")) return Format::kV7;
   return std::nullopt;
 }
 

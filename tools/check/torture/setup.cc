@@ -64,6 +64,8 @@ Setup Setup::Draw(Random& random) {
   setup.reads_by_lease = random.Chance(0.15);
   // These take nothing from `random`, so a seed's other choices don't depend on them.
   setup.shards_seed = Checksum(setup.Describe());
+  if (setup.first_format == kOldestLiveFormat && setup.shards_seed % 2 == 0)
+    setup.first_format = Format::kV6;
   setup.most_shards = most_shards_in_all.value_or(1);
   return setup;
 }

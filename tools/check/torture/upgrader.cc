@@ -7,21 +7,26 @@
 namespace neap::torture {
 namespace {
 
-static_assert(kOldestLiveFormat == Format::kV5 && kNewestFormat == Format::kV6);
+static_assert(kOldestLiveFormat == Format::kV5 && kNewestFormat == Format::kV7);
 
-// How often a field has been encoded that the earlier format does not have.
-std::uint64_t CountLaterFields() { return rare_count<"codec: a field of format 6">; }
+// How often a field has been encoded that `format` does not have.
+std::uint64_t CountFieldsAfter(Format format) {
+  return rare_count<"codec: a field of format 7"> +
+         (format < Format::kV6 ? rare_count<"codec: a field of format 6"> : 0);
+}
 
 }  // namespace
 
-Upgrader::Upgrader(Cluster& cluster) : cluster_(cluster), later_fields_(CountLaterFields()) {
+Upgrader::Upgrader(Cluster& cluster)
+    : cluster_(cluster), later_fields_(CountFieldsAfter(cluster.setup().first_format)) {
   if (const std::optional<Duration> delay = cluster.setup().upgrade_after) {
     scope_.Spawn(FinishAfter(*delay));
   }
 }
 
 Result<> Upgrader::Check() const {
-  if (cluster_.format == kNewestFormat || CountLaterFields() == later_fields_) return {};
+  if (cluster_.format == kNewestFormat || CountFieldsAfter(cluster_.format) == later_fields_)
+    return {};
   return Fail(ErrorKind::kInvalid, "a field that format {} lacks was written before the upgrade",
               NumberOf(cluster_.format));
 }
