@@ -12,7 +12,7 @@ static_assert(kOldestLiveFormat == Format::kV5 && kNewestFormat == Format::kV7);
 // How often a field has been encoded that `format` does not have.
 std::uint64_t CountFieldsAfter(Format format) {
   return rare_count<"codec: a field of format 7"> +
-         (format < Format::kV6 ? rare_count<"codec: a field of format 6"> : 0);
+         (format < Format::kV6 ? rare_count<"codec: a field of format 6">.load() : 0);
 }
 
 }  // namespace
