@@ -35,6 +35,8 @@ The cost is that purges wait for the source's `DEL`, or for `--finish`.
 
 `--finish` catches up, waits a second, and catches up again. It seals the position only if no command came between. A source with no clients still deletes what expires, so those `DEL`s don't count.
 
+A seal [lapses after 2 s](bugs/30.40-a-finish-that-was-cut-off.md) unless the record has changed by then.
+
 ## What real servers showed
 
 The differential tests' random commands went to Redis 6.2, 7.0 and 8.8 and Valkey 9.1, 1,200 pipelines each. Redis 5 was not tried.

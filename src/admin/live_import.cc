@@ -6,6 +6,7 @@
 #include "feed/api.h"
 #include "feed/backlog.h"
 #include "feed/source_link.h"
+#include "feed/source_times.h"
 #include "rdb/reader.h"
 
 namespace neap::admin {
@@ -30,6 +31,8 @@ constexpr int kQuietTries = 5;
 class Caller {
  public:
   Caller(Cluster& cluster, DbId id) : cluster_(cluster), id_(id) {}
+
+  [[nodiscard]] DbId id() const { return id_; }
 
   template <class Message>
   Task<Result<Standing>> Try(Message message) {
@@ -58,7 +61,7 @@ class Caller {
 };
 
 Result<> CheckGoing(const Standing& standing) {
-  if (!standing.stopped || standing.position.sealed) return {};
+  if (!standing.stopped) return {};
   return Fail(ErrorKind::kInvalid,
               "the import has stopped: {}. The database lacks what the source has done since. Drop "
               "it and import again, or take it as it is with --finish --accept-loss",
@@ -129,7 +132,8 @@ class Relayer {
   }
 
   // Until the primary has reached the source itself.
-  Task<Result<>> Run(DbId id, SourceServer server, bool before_redis_7) {
+  // `times` is null unless the source is from before Redis 7.
+  Task<Result<>> Run(DbId id, SourceServer server, feed::SourceTimes* times) {
     const Result<SourceInfo> info = co_await Describe(cluster_, std::move(server));
     const std::uint64_t known_end = info && info->history == start_.history ? info->offset : 0;
     Caller caller(cluster_, id);
@@ -148,8 +152,9 @@ class Relayer {
       if (last && !asked) asked = cluster_.runtime().Now();
       feed::Relay relay{
           id,
-          {start_.history, backlog.offset(), Bytes(std::string(commands)), before_redis_7},
+          {start_.history, backlog.offset(), Bytes(std::string(commands)), times != nullptr},
           last};
+      if (times != nullptr) relay.piece.ages = times->AgesOf(backlog.offset(), commands.size());
       NEAP_CO_LET(const Standing standing, co_await caller.Ask(std::move(relay)));
       NEAP_CO_TRY(CheckGoing(standing));
       if (standing.position.direct || standing.position.sealed) co_return {};
@@ -219,6 +224,9 @@ Task<Result<Imported>> Copy(Cluster& cluster, ImportRequest request, const Sourc
                             std::shared_ptr<transfer::Scratch> scratch) {
   auto link = std::make_unique<SourceLink>(cluster.runtime(), cluster.network(), server);
   NEAP_CO_TRY(co_await link->LogIn());
+  std::unique_ptr<feed::SourceTimes> times;
+  if (follow && info.before_redis_7)
+    times = std::make_unique<feed::SourceTimes>(cluster.runtime(), cluster.network(), server);
   transfer::ScratchFile snapshot(*scratch);
   const auto store = [&](std::string_view piece) {
     cluster.Report(fmt::format("fetched {} of the snapshot", FormatSize(snapshot.size_bytes())));
@@ -236,13 +244,21 @@ Task<Result<Imported>> Copy(Cluster& cluster, ImportRequest request, const Sourc
   const Promise<Result<>> relayed;
   Scope relaying;
   const auto relay = [&](DbId id) {
-    relaying.Spawn(Fulfil(relayer.Run(id, server, info.before_redis_7), relayed));
+    relaying.Spawn(Fulfil(relayer.Run(id, server, times.get()), relayed));
   };
   request.sequel = Sequel{server, start, relay};
   NEAP_CO_LET(Imported imported,
               co_await ImportRdb(cluster, std::move(request), std::move(source), scratch));
   if (!imported.copy.existed) NEAP_CO_TRY(co_await relayed.Get());
   co_return imported;
+}
+
+// It fails with kNotFound once the import is over.
+Task<Result<Database>> ReadImporting(Cluster& cluster, DbId id) {
+  NEAP_CO_LET(Database record, co_await cluster.catalog().Get(id));
+  NEAP_CO_TRY(StillThere(record));
+  if (record.live_import) co_return record;
+  co_return Fail(ErrorKind::kNotFound, "another command has finished the import meanwhile");
 }
 
 // Returns where the database stands, once it has all that the source had at some time in the call.
@@ -252,7 +268,11 @@ Task<Result<transfer::Position>> CatchUp(Cluster& cluster, Caller& caller, Sourc
     NEAP_CO_LET(const Standing standing, co_await caller.Try(feed::Inquire{.take_over = true}));
     NEAP_CO_TRY(CheckGoing(standing));
     const transfer::Position& position = standing.position;
-    if (position.sealed) co_return position;
+    // The source may have been written since. The primary soon lifts a seal that is not used.
+    if (position.sealed) {
+      NEAP_CO_TRY(co_await ReadImporting(cluster, caller.id()));
+      co_return NotYet("its primary has yet to go on, after a --finish that was cut off");
+    }
     if (!source || source->history != position.history) {
       const Result<SourceInfo> info = co_await Describe(cluster, server);
       if (!info) {
@@ -276,21 +296,39 @@ Task<Result<transfer::Position>> CatchUp(Cluster& cluster, Caller& caller, Sourc
   });
 }
 
-Task<Result<>> SealOnceQuiet(Cluster& cluster, Caller& caller, SourceServer server) {
-  NEAP_CO_LET(transfer::Position position, co_await CatchUp(cluster, caller, server));
-  for (int tries = 0; !position.sealed; ++tries) {
-    if (tries == kQuietTries) {
-      co_return Fail(ErrorKind::kInvalid,
-                     "{} is still being written, and later writes would be lost. Stop its writers, "
-                     "and run this again. The import goes on meanwhile",
-                     server.address);
-    }
+// Seals the position and ends the import, if the count of changes is still that, or none is given.
+// Returns false if the seal was refused, or may have lapsed.
+Task<Result<bool>> SealAndEnd(Cluster& cluster, Caller& caller,
+                              std::optional<std::uint64_t> changes) {
+  NEAP_CO_LET(const Database record,
+              co_await cluster.Persevere([&] { return ReadImporting(cluster, caller.id()); }));
+  NEAP_CO_LET(const Standing after, co_await caller.Ask(feed::Seal{.changes = changes}));
+  if (changes) NEAP_CO_TRY(CheckGoing(after));
+  if (!after.position.sealed || (changes && after.position.changes != *changes)) co_return false;
+  Database ended = record;
+  ended.live_import.reset();
+  NEAP_CO_TRY(EndCopying(ended));
+  NEAP_CO_LET(const auto swapped,
+              co_await cluster.Persevere([&] { return cluster.catalog().Swap(record, ended); }));
+  co_return !swapped.record.live_import;
+}
+
+Task<Result<>> EndOnceQuiet(Cluster& cluster, Caller& caller, SourceServer server) {
+  for (int written = 0; written < kQuietTries;) {
+    NEAP_CO_LET(const transfer::Position first, co_await CatchUp(cluster, caller, server));
     co_await io::Sleep(cluster.runtime(), kQuietTime);
-    NEAP_CO_TRY(co_await CatchUp(cluster, caller, server));
-    NEAP_CO_LET(const Standing after, co_await caller.Ask(feed::Seal{.changes = position.changes}));
-    position = after.position;
+    NEAP_CO_LET(const transfer::Position second, co_await CatchUp(cluster, caller, server));
+    if (second.changes != first.changes) {
+      ++written;
+      continue;
+    }
+    NEAP_CO_LET(const bool ended, co_await SealAndEnd(cluster, caller, first.changes));
+    if (ended) co_return {};
   }
-  co_return {};
+  co_return Fail(ErrorKind::kInvalid,
+                 "{} is still being written, and later writes would be lost. Stop its writers, "
+                 "and run this again. The import goes on meanwhile",
+                 server.address);
 }
 
 }  // namespace
@@ -344,16 +382,12 @@ Task<Result<ServerImported>> ImportServer(Cluster& cluster, ImportRequest reques
 Task<Result<Database>> FinishImport(Cluster& cluster, Database record, bool as_it_is) {
   if (record.live_import) {
     Caller caller(cluster, record.id);
-    if (as_it_is) {
-      NEAP_CO_TRY(co_await caller.Ask(feed::Seal{}));
-    } else {
-      NEAP_CO_TRY(co_await SealOnceQuiet(cluster, caller, record.live_import->source));
+    if (!as_it_is) NEAP_CO_TRY(co_await EndOnceQuiet(cluster, caller, record.live_import->source));
+    for (bool ended = !as_it_is; !ended;) {
+      NEAP_CO_LET(ended, co_await SealAndEnd(cluster, caller, std::nullopt));
     }
-    NEAP_CO_LET(record, co_await cluster.Update(record.id, [](Database& latest) -> Result<> {
-      NEAP_TRY(StillThere(latest));
-      latest.live_import.reset();
-      return EndCopying(latest);
-    }));
+    NEAP_CO_LET(record,
+                co_await cluster.Persevere([&] { return cluster.catalog().Get(caller.id()); }));
   }
   NEAP_CO_TRY(co_await AwaitHeard(cluster, record));
   co_return record;

@@ -1,12 +1,14 @@
 #include "feed/importer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
 #include "base/rare.h"
 #include "feed/backlog.h"
 #include "feed/source_link.h"
-#include "tenancy/tab.h"
+#include "feed/source_times.h"
+#include "replication/hopeless.h"
 #include "transfer/family_names.h"
 
 namespace neap::feed {
@@ -19,6 +21,8 @@ constexpr Duration kSearchPause = 2s;
 constexpr Duration kSilenceLimit = 12s;  // Connecting again costs little.
 // After this, the command that was relaying is taken to have been killed.
 constexpr Duration kRelayPatience = 30s;
+// And after this, the one that set a seal.
+constexpr Duration kSealPatience = 2s;
 
 }  // namespace
 
@@ -60,6 +64,7 @@ Task<Result<Position>> Importer::Transact(Step step) {
   if (primary == nullptr || wish() == nullptr) co_return moved;
   tenancy::Tab tab(shares_.Of(replicas_.Find(id_)->record().name, id_));
   Replayed state;
+  Position before;
   const auto body = [&](engine::Transaction& transaction) -> Task<Result<>> {
     state = {};
     const FamilyIndex hidden = transaction.hidden_family();
@@ -69,22 +74,36 @@ Task<Result<Position>> Importer::Transact(Step step) {
     } else {
       state.obstacle = "the database has lost its record of how far it had got";
     }
-    const Position before = state.position;
+    before = state.position;
     if (step) NEAP_CO_TRY(co_await step(transaction, state));
     if (state.position != before)
       transaction.Put(hidden, transfer::kPositionKey, Encode(state.position), std::nullopt);
     co_return {};
   };
   const bool writes = step != nullptr;
-  NEAP_CO_LET(const replication::Served served,
-              co_await primary->Serve({.writes = writes, .grows = writes, .meter = &tab}, body));
-  if (served != replication::Served::kDone) co_return moved;
+  const Result<replication::Served> served =
+      co_await primary->Serve({.writes = writes, .grows = writes, .meter = &tab}, body);
+  if (!served) {
+    const Error error = replication::FinalIfHopeless(served.error(), tab);
+    if (error.kind == served.error().kind) co_return Failure(error);
+    if (state.position.offset > before.offset) {
+      cut_at_ = state.position.offset;
+      co_return Failure(served.error());
+    }
+    Stop(fmt::format("the source ran a command that is past a limit here: {}", error.message));
+    co_return before;
+  }
+  if (*served != replication::Served::kDone) co_return moved;
+  if (!state.position.sealed) sealed_since_.reset();
+  if (state.position.sealed && !sealed_since_) sealed_since_ = context_.runtime.Now();
   if (!state.obstacle.empty()) Stop(state.obstacle);
   if (state.wanted_families > 0) NEAP_CO_TRY(co_await AddFamilies(state.wanted_families));
   co_return state.position;
 }
 
 Task<Result<Position>> Importer::Apply(Piece piece) {
+  if (const auto cut = std::exchange(cut_at_, std::nullopt); cut && *cut > piece.offset)
+    piece.commands = piece.commands.Share(piece.commands.view().substr(0, *cut - piece.offset));
   co_return co_await Transact([&piece](engine::Transaction& transaction, Replayed& state) {
     return Replay(transaction, piece, state);
   });
@@ -120,12 +139,31 @@ Task<> Importer::Run() {
   }
 }
 
+Task<Result<>> Importer::Reopen() {
+  if (!sealed_since_ || context_.runtime.Now() - *sealed_since_ < kSealPatience) co_return {};
+  reopening_ = true;
+  const absl::Cleanup done = [this] { reopening_ = false; };
+  NEAP_CO_LET(const catalog::Database record, co_await context_.catalog.Get(id_));
+  if (!record.live_import) co_return {};
+  // From here on, no command can end the import by that seal.
+  NEAP_CO_LET(const auto raised, co_await context_.catalog.Swap(record, record));
+  if (!raised.applied) co_return {};
+  Rare<"feed: a seal lapsed">();
+  const auto lift = [](engine::Transaction& transaction, Replayed& state) -> Task<Result<>> {
+    transaction.NoteStep(/*grows=*/false);
+    state.position.sealed = false;
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await Transact(lift));
+  co_return {};
+}
+
 Task<Result<>> Importer::Follow() {
   const catalog::SourceServer server = wish()->source;
   const Result<Position> stored = co_await Transact(nullptr);
   if (!stored) relay_due_ = context_.runtime.Now() + kRelayPatience;
   NEAP_CO_LET(const Position from, stored);
-  if (from.sealed) co_return Fail(ErrorKind::kInvalid, "--finish was cut off, so run it again");
+  if (from.sealed) co_return co_await Reopen();
   if (stop_ || (!from.direct && context_.runtime.Now() < relay_due_)) co_return {};
 
   SourceLink link(context_.runtime, context_.network, server);
@@ -157,7 +195,9 @@ Task<Result<>> Importer::Follow() {
 Task<Result<>> Importer::Pump(SourceLink& link, Position from, bool before_redis_7) {
   link.KeepAlive();
   trouble_.emplace();
-  for (Backlog backlog(from.offset); active();) {
+  std::optional<SourceTimes> times;
+  if (before_redis_7 && active()) times.emplace(context_.runtime, context_.network, wish()->source);
+  for (Backlog backlog(from.offset); active() && !sealed_since_;) {
     const Result<std::string_view> whole = backlog.Whole();
     if (!whole) {
       Stop(whole.error().message);
@@ -166,6 +206,7 @@ Task<Result<>> Importer::Pump(SourceLink& link, Position from, bool before_redis
       backlog.Append(more);
     } else {
       Piece piece{from.history, backlog.offset(), Bytes(nullptr, *whole), before_redis_7};
+      if (times) piece.ages = times->AgesOf(piece.offset, whole->size());
       const Result<Position> reached = co_await Apply(std::move(piece));
       trouble_ = reached ? "" : reached.error().message;
       // The source holds far more for a replica that stays connected than for one that comes back.
@@ -173,8 +214,7 @@ Task<Result<>> Importer::Pump(SourceLink& link, Position from, bool before_redis
         co_await io::Sleep(context_.runtime, kLookPause);
         continue;
       }
-      if (reached->sealed || reached->history != from.history || reached->offset < backlog.offset())
-        break;
+      if (reached->history != from.history || reached->offset < backlog.offset()) break;
       backlog.DropThrough(reached->offset);
     }
   }
@@ -209,6 +249,8 @@ Task<Result<Standing>> Importer::Answer(Inquire request) {
 }
 
 Task<Result<Standing>> Importer::Answer(Seal request) {
+  // Its sender may have read the record after its version was raised.
+  if (reopening_) co_return Fail(ErrorKind::kUnavailable, "it is taking up the import again");
   const auto seal = [&](engine::Transaction& transaction, Replayed& state) -> Task<Result<>> {
     transaction.NoteStep(/*grows=*/false);
     if (!request.changes || request.changes == state.position.changes) state.position.sealed = true;

@@ -33,6 +33,8 @@ class Importer {
   void Stop(std::string why);
 
   Task<> Run();
+  // Lifts a seal that the command which set it has not made use of.
+  Task<Result<>> Reopen();
   // Until the connection fails, or this host is no longer to follow.
   Task<Result<>> Follow();
   Task<Result<>> Pump(SourceLink& link, Position from, bool before_redis_7);
@@ -46,6 +48,10 @@ class Importer {
   Uptime relay_due_;                    // Until then an operator's command may bring more.
   std::optional<std::string> trouble_;  // Absent until it has tried, as the primary.
   std::optional<std::string> stop_;
+  std::optional<Uptime> sealed_since_;
+  bool reopening_ = false;
+  // A command there was too much for a transaction that had others. Those go first, by themselves.
+  std::optional<std::uint64_t> cut_at_;
   Scope scope_;
 };
 

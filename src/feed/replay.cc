@@ -46,8 +46,37 @@ void PutFieldsLast(std::vector<std::string_view>& args) {
     std::rotate(fields, fields + 2 + (count * words_each), args.end());
 }
 
-// A source passes on such a command, and not what it found first or how it broke ties.
+// Gives a time to live as the moment at which it ends, as Redis 7 does. `end` holds the new word.
+void CountLifeFrom(engine::Expiry ran, std::vector<std::string_view>& args, std::string& end) {
+  const auto convert = [&](std::size_t index, bool seconds) {
+    const std::int64_t unit_ms = seconds ? 1000 : 1;
+    const std::int64_t ran_ms = ran.time_since_epoch().count();
+    const std::int64_t life =
+        index < args.size() ? redis::ParseInteger(args[index]).value_or(0) : 0;
+    if (life <= 0 || life > (INT64_MAX - ran_ms) / unit_ms) return false;
+    args[index] = end = std::to_string(ran_ms + (life * unit_ms));
+    return true;
+  };
+  if (IsAny(args[0], {"expire", "pexpire"})) {
+    if (convert(2, IsWord(args[0], "expire"))) args[0] = "PEXPIREAT";
+  } else if (IsAny(args[0], {"setex", "psetex"})) {
+    if (args.size() == 4 && convert(2, IsWord(args[0], "setex")))
+      args = {"SET", args[1], args[3], "PXAT", args[2]};
+  } else if (IsWord(args[0], "set")) {
+    for (std::size_t i = 3; i < args.size(); ++i) {
+      if (IsAny(args[i], {"ex", "px"}) && convert(i + 1, IsWord(args[i], "ex"))) args[i] = "PXAT";
+    }
+  } else if (IsWord(args[0], "restore") && args.size() >= 4) {
+    const auto absolute = [](std::string_view word) { return IsWord(word, "absttl"); };
+    if (std::none_of(args.begin() + 4, args.end(), absolute) && convert(2, false))
+      args.emplace_back("ABSTTL");
+  }
+}
+
+// A source passes on such a command, and not what it found first or how it broke ties. For a script
+// that it passes on as text, it sorts some replies and fixes the random numbers.
 bool StoresByChance(redis::Args args) {
+  if (IsAny(args[0], {"eval", "evalsha"})) return true;
   const auto has = [args](std::string_view option) {
     return std::ranges::any_of(args.subspan(2), [=](auto word) { return IsWord(word, option); });
   };
@@ -77,9 +106,9 @@ std::string_view Discreet(std::string_view command, std::string_view reply) {
 
 class Player {
  public:
-  Player(engine::Transaction& transaction, Replayed& state, bool before_redis_7)
+  Player(engine::Transaction& transaction, Replayed& state, const Piece& piece)
       : state_(state),
-        before_redis_7_(before_redis_7),
+        piece_(piece),
         call_{.transaction = transaction,
               .reply = redis::Writer(reply_, redis::Protocol::kResp2),
               .header = header_,
@@ -112,6 +141,14 @@ class Player {
     return !state_.obstacle.empty() || state_.wanted_families > 0;
   }
 
+  // The latest time at which the source can have run the command that is under way.
+  [[nodiscard]] engine::Expiry RanAt() const {
+    const auto age =
+        std::ranges::upper_bound(piece_.ages, state_.position.offset, {}, &Age::offset);
+    const Duration ago = age == piece_.ages.end() ? Duration{} : age->at_least;
+    return call_.PeekTime() - std::chrono::floor<std::chrono::milliseconds>(ago);
+  }
+
   Result<> Stop(std::string_view why) {
     state_.obstacle = fmt::format("the source ran {}, {}", rdb::Shown(args_[0]), why);
     return {};
@@ -141,6 +178,7 @@ class Player {
   Task<Result<>> Write() {
     PutFieldsLast(args_);
     DropTrimLimit(args_);
+    if (piece_.before_redis_7) CountLifeFrom(RanAt(), args_, end_of_life_);
     const redis::DataCommand* const command = redis::DataCommands().Find(args_[0]);
     if (command == nullptr) co_return Stop("which Neap lacks");
     // PFCOUNT is passed on only for the count that it caches.
@@ -159,7 +197,7 @@ class Player {
     NEAP_CO_LET(const bool expiry, co_await IsExpiry());
     changes_ += expiry ? 0 : 1;
     call_.Begin(args_);
-    const bool old_claim = before_redis_7_ && IsWord(args_[0], "xclaim");
+    const bool old_claim = piece_.before_redis_7 && IsWord(args_[0], "xclaim");
     Result<> ran = co_await (old_claim ? redis::ClaimAsBeforeRedis7 : command->run)(call_);
     NEAP_CO_TRY(call_.Conclude(std::move(ran)));
     if (call_.meter.starved()) co_return Meter::Starved();
@@ -189,11 +227,12 @@ class Player {
   }
 
   Replayed& state_;
-  bool before_redis_7_;
+  const Piece& piece_;
   std::string reply_;
   redis::Header header_;
   redis::Call call_;
   std::vector<std::string_view> args_;
+  std::string end_of_life_;
   // These two are of the command or block that is under way.
   std::optional<std::uint32_t> selected_;
   std::uint64_t changes_ = 0;
@@ -209,7 +248,7 @@ Task<Result<>> Replay(engine::Transaction& transaction, const Piece& piece, Repl
   if (done > 0) Rare<"feed: commands that had been applied came again">();
   if (done >= piece.commands.size()) co_return {};
   transaction.SeeExpired();
-  Player player(transaction, state, piece.before_redis_7);
+  Player player(transaction, state, piece);
   co_return co_await player.Play(piece.commands.view().substr(done));
 }
 

@@ -4,6 +4,7 @@
 
 #include "admin/erasing.h"
 #include "audit/source.h"
+#include "feed/api.h"
 #include "insight/doctor.h"
 #include "tests/admin/rig.h"
 
@@ -227,6 +228,103 @@ TEST_F(LiveImport, CanBeKilledAtAnyPointAndRunAgain) {
     ASSERT_LT(limit, 10s);
   }
   FinishAndCompare();
+}
+
+// Bug 30.40.
+TEST_F(LiveImport, AFinishThatIsCutOffAtAnyPointLeavesNoWriteBehind) {
+  Must(Import());
+  source_.StopWriting();
+  int written = 0;
+  for (Duration life = 1s; Imported().live_import; life += 200us) {
+    source_.Send({"SET", "written", std::to_string(++written)});
+    world().RunFor(100ms);
+    desk().Spawn([](auto task) -> Task<> {
+      std::ignore = co_await task;
+    }(FinishImport(admin(), Imported(), /*as_it_is=*/false)));
+    world().RunFor(life);
+    desk().Kill();
+    Reconnect();
+    world().RunFor(4s);
+    ASSERT_LT(life, 2s);
+  }
+  EXPECT_EQ(Do(0, {"GET", "written"}), std::to_string(written));
+}
+
+TEST_F(LiveImport, AFinishCatchesUpPastTheSealOfAnEarlierOne) {
+  Must(Import());
+  Must(admin().Call(machine(Primary()).name(), Seal{.id = Imported().id}));
+  world().RunFor(500ms);
+  FinishAndCompare();
+}
+
+TEST_F(LiveImport, AnImportThatStoppedIsNotMadeWholeByAnEarlierSeal) {
+  Must(Import());
+  source_.Send({"LPUSH", "one", "x"});
+  world().RunFor(2s);
+  Must(admin().Call(machine(Primary()).name(), Seal{.id = Imported().id}));
+  ExpectStopped("WRONGTYPE");
+}
+
+// Bug 30.102.
+TEST_F(LiveImport, StopsAtAScriptThatIsPassedOnAsText) {
+  source_.SetVersion("6.2.6");
+  Must(Import());
+  source_.Send({"SCRIPT", "LOAD", "return 1"});
+  source_.Send({"EVAL", "redis.call('SET', KEYS[1], math.random(1000))", "1", "draw"});
+  ExpectStopped("EVAL, in a form that may store another result");
+  EXPECT_EQ(Do(0, {"EXISTS", "draw"}), "0");
+}
+
+// Bug 30.105.
+TEST_F(LiveImport, AnOldSourcesTimesToLiveCountFromWhenItSetThem) {
+  source_.SetVersion("6.2.6");
+  source_.StopWriting();
+  Must(Import());
+  source_.Send({"SELECT", "0"});
+  source_.Send({"SET", "dumped", "v"});
+  world().RunFor(1s);
+  const std::string payload = Do(0, {"DUMP", "dumped"});
+  source_.HoldStream(true);
+  source_.Send({"SET", "a", "v", "NX", "EX", "100"});
+  source_.Send({"SET", "b", "v", "px", "100000"});
+  source_.Send({"SETEX", "c", "100", "v"});
+  source_.Send({"PSETEX", "d", "100000", "v"});
+  source_.Send({"MSET", "e", "v", "f", "v"});
+  source_.Send({"EXPIRE", "e", "100"});
+  source_.Send({"PEXPIRE", "f", "100000"});
+  source_.Send({"RESTORE", "g", "100000", payload});
+  source_.Send({"SETEX", "brief", "5", "v"});
+  const Duration ends = world().elapsed() + 100s;
+  world().RunFor(10s);
+  source_.HoldStream(false);
+  ASSERT_EQ(Finish(), "");
+  for (const char* key : {"a", "b", "c", "d", "e", "f", "g"}) {
+    const Duration left = std::stol(Do(0, {"PTTL", key})) * 1ms;
+    EXPECT_THAT(ToSeconds(left - (ends - world().elapsed())), testing::DoubleNear(0.1, 0.2)) << key;
+    EXPECT_EQ(Do(0, {"GET", key}), "v");
+  }
+  EXPECT_EQ(Do(0, {"EXISTS", "brief"}), "0");
+}
+
+// Bug 30.84.
+TEST_F(LiveImport, StopsJustBeforeACommandThatCanNeverFit) {
+  for (std::size_t host = 0; host < kHosts; ++host) {
+    machine(host).Kill();
+    host::Options options = OptionsOf(host);
+    options.request_bytes = 8 * kMiB;
+    Start(host, options);
+  }
+  source_.StopWriting();
+  Must(Import());
+  source_.HoldStream(true);
+  source_.Send({"SELECT", "0"});
+  source_.Send({"SET", "before", "1"});
+  source_.Send({"SETRANGE", "large", "15000000", "x"});
+  source_.Send({"SET", "after", "1"});
+  source_.HoldStream(false);
+  ExpectStopped("past a limit here");
+  EXPECT_EQ(Do(0, {"EXISTS", "before"}), "1");
+  EXPECT_EQ(Do(0, {"EXISTS", "large", "after"}), "0");
 }
 
 TEST_F(LiveImport, StopsBeforeABlockWithACommandThatNeapLacks) {

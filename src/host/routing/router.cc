@@ -14,11 +14,13 @@
 #include "redis/limits.h"
 #include "redis/pending_batch.h"
 #include "redis/queue_work.h"
+#include "replication/hopeless.h"
 #include "replication/timing.h"
 
 namespace neap::host {
 namespace {
 
+using replication::FinalIfHopeless;
 using replication::kRequestLimit;
 
 constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow;
@@ -90,19 +92,6 @@ Uptime DeadlineOf(const redis::Batch& batch, const redis::Caller* caller, Uptime
 
 Uptime WaitingSince(const redis::Batch& batch, redis::Caller* caller, Uptime started) {
   return batch.writes && caller != nullptr ? caller->waiting_since() : started;
-}
-
-// Over half, so that two requests which have shared the loop are both told to try again.
-constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
-
-// What has failed by its own size alone would do so again, so its client is not told to try again.
-Error FinalIfHopeless(Error error, const tenancy::Tab& tab) {
-  if (error.kind != ErrorKind::kUnavailable) return error;
-  if (tab.outgrown()) return {ErrorKind::kInvalid, std::move(error.message)};
-  if (error.message != replication::kTooLong || tab.worked() < kHopelessWork) return error;
-  return {ErrorKind::kInvalid,
-          fmt::format("it is too much work to do in {} s; ask for less at once",
-                      ToSeconds(kRequestLimit))};
 }
 
 // The script may be what stopped that host, and would then stop the next.

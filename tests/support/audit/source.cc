@@ -35,7 +35,8 @@ class Source::Replica final : io::Stream::Receiver {
   [[nodiscard]] bool closed() const { return stream_ == nullptr; }
 
   void Flush() {
-    if (closed() || !sent_ || held_ || *sent_ == source_.stream_.size()) return;
+    if (closed() || !sent_ || held_ || source_.stream_held_ || *sent_ == source_.stream_.size())
+      return;
     Say(source_.stream_.substr(std::exchange(*sent_, source_.stream_.size())));
   }
 
@@ -102,6 +103,11 @@ Source::~Source() = default;
 std::string Source::NewHistory() { return fmt::format("{:040x}", runtime_.random().Next()); }
 
 std::int64_t Source::NowMs() const { return runtime_.WallTime().time_since_epoch() / 1ms; }
+
+void Source::HoldStream(bool held) {
+  stream_held_ = held;
+  for (Replica& replica : replicas_) replica.Flush();
+}
 
 void Source::Disconnect() { replicas_.clear(); }
 

@@ -26,6 +26,8 @@ class Source {
   void StopWriting();
   // Replicas get it as it is, and its own keys don't change.
   void Send(std::vector<std::string> command);
+  // While it is held, replicas are sent nothing.
+  void HoldStream(bool held);
   void Disconnect();
   // As when one of its own replicas has taken over.
   void FailOver();
@@ -61,6 +63,7 @@ class Source {
   std::string version_ = "7.0.0";
   std::int64_t steps_ = 0;
   std::string stream_;
+  bool stream_held_ = false;
   std::size_t backlog_start_ = 0;
   std::optional<std::uint64_t> selected_;
   std::string history_ = NewHistory();
