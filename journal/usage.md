@@ -28,4 +28,24 @@ Only the chosen one was built; the figures above are arithmetic. Sheets by the h
 Storage is sampled by the primary, and counts only between two samples in one epoch. A host that has been paused may still take itself for the primary, so a longer
 stretch than the usual 20 s is dropped. Every doubt thus favours the tenant.
 
-The three hosts are chosen by their names, with no regard to zones. A host with a wrong clock puts its counts in the wrong day.
+A host with a wrong clock puts its counts in the wrong day.
+
+## Keeping the copies
+
+The first scheme chose three hosts by name, and mended every 2 minutes. [That lost bills](bugs/30.151-a-bill-that-is-lost.md) in a swap of hosts, a lost zone and a round of new disks, and nothing could tell.
+
+| option | verdict |
+| --- | --- |
+| Keep the sheets in a hidden database, so that placing, drains and repair come free | Not built. Every list, quota, purge, archive and rebuild would have to leave it out, and `usage` would need a serving primary, where it now needs no catalog. |
+| Have the drain's command copy the sheets | Not built. It would dial every host, and wait 10 s for each that is silent. |
+| **One comparison between hosts, which sends and fetches, and which a drain runs and waits for** | Chosen. |
+
+To tell a lost sheet from one that never was, something else must list it.
+
+| option | verdict |
+| --- | --- |
+| Each sheet names the one before | It misses the newest, and a host whose sheets are all gone. |
+| A key in etcd for each sheet | 480,000 keys with 1,200 hosts, which etcd reads at every start. |
+| **A key for each author** | Chosen: 1,200 keys of at most some 10 KB, each written about once an hour. |
+
+A sheet is listed only once another host has it on disk. Otherwise a crash in its first moments, which may lose counts, would fail that day's bill for good. The figures are arithmetic.

@@ -11,6 +11,7 @@
 #include "admin/sight.h"
 #include "admin/storing.h"
 #include "admin/unread.h"
+#include "admin/usage.h"
 #include "admin/waiting.h"
 #include "base/units.h"
 #include "catalog/machines.h"
@@ -142,7 +143,7 @@ Task<Result<>> CheckEmpty(Cluster& cluster, const NodeName& host, std::vector<Da
     const auto replica = std::ranges::find(replicas, database.id, &host::ReplicaReport::id);
     return replica == replicas.end() ? report->has_unread_folder : replica->InFailedFolder();
   });
-  if (held.empty()) co_return {};
+  if (held.empty()) co_return co_await CheckUsageHasLeft(cluster, host, report->version);
   const DatabaseView view = co_await View(cluster, held.front());
   const std::string why =
       view.record.dropped || view.serving()

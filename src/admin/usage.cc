@@ -6,9 +6,11 @@
 
 #include "admin/survey.h"
 #include "admin/upgrade.h"
-#include "base/checksum.h"
+#include "base/version.h"
 #include "catalog/partitions.h"
 #include "host/reports/lineage.h"
+#include "host/reports/sheet_index.h"
+#include "host/reports/sheet_ring.h"
 #include "host/reports/traffic.h"
 
 namespace neap::admin {
@@ -18,6 +20,7 @@ using host::SheetId;
 
 // A sheet comes from the host's disk.
 constexpr Duration kSheetCall = 10s;
+constexpr Duration kHandOverCall = 1min;
 constexpr Duration kLineageCall = 500ms;
 constexpr std::size_t kSheetsAtOnce = 32;
 // A tenant that is spread over many hosts may be the busiest of none.
@@ -34,6 +37,11 @@ tenancy::Traffic Scaled(tenancy::Traffic traffic, double factor) {
 // Of one sheet, the latest first.
 using Copies = std::multimap<SheetId, NodeName, std::greater<>>;
 
+std::string NameOf(host::Day day) {
+  if (day == host::kLineageDay) return "the note of a rewind or a site's restore";
+  return "some of the usage of the day from " + FormatTime(Instant{} + std::chrono::days(day));
+}
+
 // `silent` has the hosts that have already kept it waiting, which it tries last.
 Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
                                      std::set<NodeName>& silent) {
@@ -49,10 +57,7 @@ Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
     if (!sheet) reason = sheet.error().message;
     if (!sheet && sheet.error().kind == ErrorKind::kUnknown) silent.insert(host);
   }
-  if (latest.day == host::kLineageDay)
-    co_return NotYet("the note of a rewind or a site's restore can't be read: {}", reason);
-  co_return NotYet("some of the usage of the day from {} can't be read: {}",
-                   FormatTime(Instant{} + std::chrono::days(latest.day)), reason);
+  co_return NotYet("{} can't be read: {}", NameOf(latest.day), reason);
 }
 
 // The database that each copy carries on.
@@ -144,9 +149,9 @@ std::optional<Duration> Percentile(const Histogram& times, double share) {
 
 Task<Result<>> StoreSheet(Cluster& cluster, host::Sheet sheet) {
   std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
-  // In the order in which they should keep it.
-  std::ranges::sort(hosts, {},
-                    [&](const NodeName& host) { return Checksum(host) - sheet.id.author; });
+  const auto keepers = host::SheetRing(cluster.nodes()).KeepersOf(sheet.id.author);
+  std::ranges::partition(
+      hosts, [&](const NodeName& host) { return std::ranges::count(keepers, host) > 0; });
   std::size_t copies = 0;
   for (std::size_t i = 0; i < hosts.size() && copies < host::kSheetCopies; ++i)
     copies += co_await cluster.Call(hosts[i], host::KeepSheet{sheet}) ? 1 : 0;
@@ -183,22 +188,54 @@ Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record) {
   co_return id;
 }
 
-Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end) {
+Task<Result<>> CheckUsageHasLeft(Cluster& cluster, NodeName host, std::string version) {
+  if (NewestFormatOf(version).value_or(kNewestFormat) < Format::kV7) co_return {};
+  const Result<rpc::Done> done = co_await cluster.Call(host, host::HandOverSheets{}, kHandOverCall);
+  if (done) co_return {};
+  co_return NotYet("usage has yet to leave {}: {}", host, done.error().message);
+}
+
+Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end,
+                                  bool accept_loss) {
   NEAP_CO_TRY(RequireFormat(cluster, Format::kV6, "neap usage"));
+  FleetUsage usage;
+  // First, so that the hosts have at least what it lists.
+  Result<std::vector<SheetId>> index;
+  if (cluster.directory().ready()) {
+    index = co_await io::WithTimeout(cluster.runtime(), kSheetCall,
+                                     host::ReadSheetIndex(cluster.catalog().consensus()));
+    usage.checked = index && cluster.runtime().format() >= Format::kV7;
+  }
   const std::vector<NodeName> hosts = cluster.Names(catalog::Role::kHost);
   const auto listings = co_await cluster.CallAll(hosts, host::ListSheets{true}, kSheetCall);
-  FleetUsage usage;
+  const auto wanted = [=](SheetId id) {
+    return (id.day >= first && id.day < end) || id.day == host::kLineageDay;
+  };
   std::map<SheetId, Copies> sheets;
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     if (!listings[i]) usage.missing_hosts.push_back(hosts[i]);
     for (const SheetId id : listings[i].value_or(std::vector<SheetId>())) {
-      if ((id.day >= first && id.day < end) || id.day == host::kLineageDay)
-        sheets[id.Unversioned()].emplace(id, hosts[i]);
+      if (wanted(id)) sheets[id.Unversioned()].emplace(id, hosts[i]);
     }
   }
-  if (usage.missing_hosts.size() >= std::min(host::kSheetCopies, hosts.size())) {
-    co_return NotYet("some usage may be known only to hosts that do not answer: {}",
-                     fmt::join(usage.missing_hosts, ", "));
+  const auto maybe_elsewhere = [&](std::string_view what) {
+    return NotYet("{} may be known only to hosts that do not answer: {}", what,
+                  fmt::join(usage.missing_hosts, ", "));
+  };
+  if (usage.missing_hosts.size() >= std::min(host::kSheetCopies, hosts.size()))
+    co_return maybe_elsewhere("some usage");
+  for (const SheetId id : index.value_or(std::vector<SheetId>())) {
+    const auto found = sheets.find(id.Unversioned());
+    if (!wanted(id) || (found != sheets.end() && found->second.begin()->first >= id)) continue;
+    if (!usage.missing_hosts.empty()) co_return maybe_elsewhere(NameOf(id.day));
+    if (!accept_loss) {
+      co_return Fail(ErrorKind::kNotFound,
+                     "{} is lost: no host has it. Add --accept-loss for what is left",
+                     NameOf(id.day));
+    }
+    if (id.day != host::kLineageDay &&
+        (usage.lost_days.empty() || usage.lost_days.back() != id.day))
+      usage.lost_days.push_back(id.day);
   }
 
   std::map<DbId, host::UsageRow> sums;

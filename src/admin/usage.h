@@ -25,6 +25,8 @@ Task<Result<Top>> WatchTop(Cluster& cluster, Duration time, std::uint32_t most_d
 struct FleetUsage {
   std::vector<host::UsageRow> rows;  // By name. Dropped databases have theirs too.
   std::vector<NodeName> missing_hosts;
+  bool checked = false;              // Against the catalog's index of sheets.
+  std::vector<host::Day> lost_days;  // Those of which a part was left out, by accepting a loss.
 };
 
 // Gives it to three hosts, or to all that answer. They pass it on to those that should keep it.
@@ -37,7 +39,11 @@ Task<Result<>> NoteLineage(Cluster& cluster, DbId copy, const catalog::Database&
 Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record);
 
 // Of the days from `first` up to `end`, which is excluded. It fails rather than leave out more than
-// the last moments of a host that does not answer.
-Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end);
+// the last moments of a host that does not answer, unless it is to accept a loss.
+Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day end,
+                                  bool accept_loss = false);
+
+// For a host that is draining, and runs that version.
+Task<Result<>> CheckUsageHasLeft(Cluster& cluster, NodeName host, std::string version);
 
 }  // namespace neap::admin

@@ -146,6 +146,14 @@ TEST_F(PartitionCrossing, AClosedClientsWriteBehindASlowPartitionDoesNotUndoANew
 TEST_F(PartitionCrossing, AClosedClientsPopsAtTwoPartitionsTakeNothing) {
   app.network().conditions().split_chance = 0;
   rig.Must(ChangePartitions(Operator(), "acme", {.count = 2}));
+  // Or else balancing may bring in a third follower, and the pops run while their client is there.
+  rig.Must(DrainAll(rig.admin(), {"host-3", "host-4"}));
+  const auto logged = [this] {
+    std::vector<LogIndex> ends;
+    for (const Database& record : Records("acme"))
+      ends.push_back(rig.replicas(0, record.id).Find(record.id)->store().history().last().index);
+    return ends;
+  };
   const Words lists{KeyIn(0), KeyIn(kPartitions - 1)};
   host::Tenant later = Connect(0, "acme");
   for (const std::size_t host : {0, 3}) {
@@ -165,9 +173,11 @@ TEST_F(PartitionCrossing, AClosedClientsPopsAtTwoPartitionsTakeNothing) {
     {
       host::Tenant gone = Connect(host, "acme");
       ASSERT_EQ(gone.Do({"DBSIZE"}), "2");
+      const std::vector<LogIndex> before = logged();
       for (const std::size_t follower : {1, 2}) rig.machine(follower).runtime().Pause();
       for (const std::string& list : lists) gone.Send({"LPOP", list});
       world.RunFor(610ms);
+      ASSERT_EQ(logged(), before);
     }
     // Sooner than the primary would ask again.
     world.RunFor(5ms);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -17,6 +18,14 @@ class Usage : public testing::Test {
   tenancy::BilledUsage Sum(host::Day first = 0, host::Day end = UINT64_MAX) {
     const FleetUsage usage = rig.Must(SumUsage(rig.admin(), first, end));
     return usage.rows.empty() ? tenancy::BilledUsage() : usage.rows.front().usage;
+  }
+  std::vector<std::size_t> Holders() {
+    std::vector<std::size_t> holders;
+    for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+      const auto is_sheet = [](const std::string& path) { return path.starts_with("usage/"); };
+      if (std::ranges::any_of(rig.machine(host).disk().Paths(), is_sheet)) holders.push_back(host);
+    }
+    return holders;
   }
   void Wipe(std::size_t host) {
     rig.machine(host).Kill();
@@ -71,11 +80,96 @@ TEST_F(Usage, IsWholeWithTwoHostsDownAndRefusedWithThree) {
 TEST_F(Usage, OutlastsTheLossOfEveryCopyInTurn) {
   for (std::size_t host = 0; host < Rig::kHosts; ++host) Read(host, 20);
   for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    world.RunFor(UsageRecorder::kRepairPause + (2 * UsageRecorder::kPeriod));
+    world.RunFor(host::SheetCopies::kRepairPause + (2 * UsageRecorder::kPeriod));
     Wipe(host);
   }
   ASSERT_TRUE(rig.Settle());
   EXPECT_EQ(Sum().requests, 100);
+}
+
+// Bug 30.152.
+TEST_F(Usage, AnEmptyDiskFetchesItsSheetsAtOnce) {
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) Read(host, 20);
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    Wipe(host);
+    world.RunFor(3s);
+  }
+  EXPECT_EQ(Sum().requests, 100);
+}
+
+// Bug 30.151.
+TEST_F(Usage, HasLeftAHostOnceThatIsRemoved) {
+  for (const std::size_t host : {3, 4}) Read(host, 20);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  for (const std::size_t host : {3, 4}) {
+    rig.Must(RemoveNode(rig.admin(), rig.machine(host).name()));
+    rig.machine(host).LosePower();
+  }
+  for (const std::size_t host : {0, 1, 2}) rig.machine(host).LosePower();
+  rig.Start(0);
+  world.RunFor(500ms);
+  EXPECT_EQ(Sum().requests, 40);
+}
+
+TEST_F(Usage, AHostThatStaysAwayIsReplaced) {
+  Read(4, 20);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  ASSERT_EQ(Holders().size(), 3);
+  rig.machine(4).LosePower();
+  world.RunFor(rig.admin().directory().settings().replace_after + 3min);
+  EXPECT_EQ(Holders().size(), 4);
+}
+
+TEST_F(Usage, ABillThatLacksASheetFails) {
+  Read(4, 20);
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  EXPECT_TRUE(rig.Must(SumUsage(rig.admin(), 0, UINT64_MAX)).checked);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) Wipe(host);
+  ASSERT_TRUE(rig.Settle());
+  const Result<FleetUsage> bill = world.Run(SumUsage(rig.admin(), 0, UINT64_MAX));
+  ASSERT_FALSE(bill);
+  EXPECT_THAT(bill.error().message, testing::HasSubstr("is lost"));
+  const host::Day today = host::DayOf(world.WallTime());
+  EXPECT_THAT(rig.Must(SumUsage(rig.admin(), 0, UINT64_MAX, /*accept_loss=*/true)).lost_days,
+              testing::ElementsAre(today));
+  EXPECT_EQ(Sum(today + 1).requests, 0);
+}
+
+// Bug 30.150.
+TEST(SheetRing, SpreadsCopiesOverZonesAndThenMachines) {
+  for (const std::size_t zones : {0, 1, 2, 3}) {
+    std::map<NodeName, catalog::Node> nodes;
+    for (std::size_t i = 0; i < 36; ++i) {
+      const NodeName name = fmt::format("host-{}", i);
+      nodes[name] = {.name = name,
+                     .zone = zones == 0 ? "" : std::to_string(i % zones),
+                     .peer = fmt::format("machine-{}:{}", i % 6, i)};
+    }
+    const host::SheetRing ring(nodes);
+    for (const auto& [author, node] : nodes) {
+      std::set<std::string> in_zones;
+      std::set<std::string> on_machines;
+      for (const NodeName& keeper : ring.KeepersOf(Checksum(author))) {
+        in_zones.insert(nodes[keeper].zone);
+        on_machines.insert(catalog::MachineOf(nodes[keeper]));
+        EXPECT_TRUE(keeper == author || ring.PartnersOf(keeper).contains(author));
+      }
+      EXPECT_EQ(in_zones.size(), std::max<std::size_t>(zones, 1));
+      EXPECT_EQ(on_machines.size(), 3);
+    }
+  }
+}
+
+TEST(SheetList, HasTheLatestVersionsOfTheLatestDays) {
+  const host::SheetList list({{7, 1, 1, 1}, {9, 1, 1, 2}, {8, 2, 1, 1}, {9, 1, 1, 1}, {8, 1, 1, 1}},
+                             /*days=*/2);
+  EXPECT_EQ(list.ids(), (std::vector<host::SheetId>{{8, 1, 1, 1}, {8, 2, 1, 1}, {9, 1, 1, 2}}));
+  EXPECT_FALSE(list.Lacks({7, 1, 1, 1}));
+  EXPECT_FALSE(list.Lacks({9, 1, 1, 1}));
+  EXPECT_TRUE(list.Lacks({9, 1, 1, 3}));
+  EXPECT_TRUE(list.Lacks({8, 3, 1, 1}));
 }
 
 TEST_F(Usage, ADamagedCopyIsPassedOverAndNoSoundOneIsAnError) {

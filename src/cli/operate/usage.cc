@@ -24,6 +24,7 @@ struct UsageOptions : OperatingOptions {
   std::string since = "30d";
   std::optional<std::string> until;
   bool csv = false;
+  bool accept_loss = false;
 
   [[nodiscard]] Result<> Check() const {
     NEAP_TRY(ParseDay("--since", since, {}));
@@ -81,7 +82,14 @@ Task<Result<Outcome>> Usage(admin::Cluster& cluster, const UsageOptions& options
   NEAP_CO_LET(const Day end, options.until ? ParseDay("--until", *options.until, now) : UINT64_MAX);
   if (end <= first) co_return Fail(ErrorKind::kInvalid, "--until must be a later day than --since");
   NEAP_CO_TRY(co_await admin::MeetHosts(cluster));
-  NEAP_CO_LET(const admin::FleetUsage usage, co_await admin::SumUsage(cluster, first, end));
+  NEAP_CO_LET(const admin::FleetUsage usage,
+              co_await admin::SumUsage(cluster, first, end, options.accept_loss));
+  std::vector<std::string> lost_days;
+  std::ranges::transform(usage.lost_days, std::back_inserter(lost_days), DateOf);
+  if (!lost_days.empty()) fmt::print(stderr, "Some usage is lost, of {}.\n", Join(lost_days));
+  if (!usage.checked)
+    fmt::print(stderr,
+               "Whether any usage is lost is unknown: that needs the catalog, at format 7.\n");
   if (!usage.missing_hosts.empty()) {
     fmt::print(stderr, "The last minute on {} may be missing: no answer.\n",
                Join(usage.missing_hosts));
@@ -90,7 +98,8 @@ Task<Result<Outcome>> Usage(admin::Cluster& cluster, const UsageOptions& options
     co_return Outcome{{{"since", DateOf(first)},
                        {"until", options.until ? Json(DateOf(end)) : Json()},
                        {"databases", RowsJson(usage.rows)},
-                       {"missing_hosts", usage.missing_hosts}}};
+                       {"missing_hosts", usage.missing_hosts},
+                       {"lost_days", usage.checked ? Json(lost_days) : Json()}}};
   }
   if (options.csv) co_return Outcome{.text = RowsCsv(usage.rows)};
   co_return Outcome{.text = fmt::format("From the start of {} until {}, in UTC.\n{}", DateOf(first),
@@ -109,6 +118,7 @@ void AddUsageCommand(CLI::App& neap) {
   command.add_option("--until", options.until, "Up to the start of this day; otherwise up to now")
       ->type_name("DATE|AGE");
   command.add_flag("--csv", options.csv, "Print it as CSV")->excludes("--json");
+  command.add_flag("--accept-loss", options.accept_loss, "Show what is left if some is lost");
 }
 
 }  // namespace neap::cli

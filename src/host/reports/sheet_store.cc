@@ -1,10 +1,8 @@
 #include "host/reports/sheet_store.h"
 
-#include <set>
-
 #include "base/checksum.h"
 #include "files/common.h"
-#include "host/reports/lineage.h"
+#include "host/reports/sheet_list.h"
 
 namespace neap::host {
 namespace {
@@ -73,10 +71,11 @@ Task<Result<>> SheetStore::Open() {
 }
 
 void SheetStore::ForgetOldDays() {
-  std::set<Day> days;
-  for (const auto& [id, held] : held_) days.insert(id.day);
-  while (days.size() - days.count(kLineageDay) > kKeptDays) days.erase(days.begin());
-  while (!held_.empty() && !days.contains(held_.begin()->first.day))
+  std::vector<SheetId> ids;
+  ids.reserve(held_.size());
+  for (const auto& [id, held] : held_) ids.push_back(id);
+  const SheetList kept(std::move(ids));
+  while (!held_.empty() && held_.begin()->first < kept.ids().front())
     outdated_.push_back(held_.extract(held_.begin()).mapped().id);
 }
 
@@ -124,6 +123,7 @@ Task<Result<std::vector<SheetId>>> SheetStore::List(Copies copies) {
   NEAP_CO_TRY(co_await Open());
   std::vector<SheetId> ids;
   for (const auto& [id, held] : held_) {
+    if (copies == Copies::kWritten && held.unwritten) continue;
     if (copies == Copies::kAll || !held.damaged) ids.push_back(held.id);
   }
   co_return ids;

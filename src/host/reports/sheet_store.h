@@ -11,16 +11,13 @@ namespace neap::host {
 
 class SheetStore {
  public:
-  // It counts the days that have sheets, so a wrong clock erases nothing.
-  static constexpr std::size_t kKeptDays = 400;
-
   SheetStore(io::Runtime& runtime, io::Disk& disk) : runtime_(runtime), disk_(disk) {}
 
   // Does nothing if it has a later version, or a sound copy of this one.
   void Keep(Sheet sheet);
   Task<Result<>> AwaitWritten();
 
-  enum class Copies : std::uint8_t { kSound, kAll };
+  enum class Copies : std::uint8_t { kWritten, kSound, kAll };
   Task<Result<std::vector<SheetId>>> List(Copies copies);
   Task<Result<Sheet>> Read(SheetId id);
 

@@ -1,5 +1,5 @@
-// host/reports/usage_api.h: what hosts tell of their tenants' traffic and usage. All of it is from
-// format 6.
+// host/reports/usage_api.h: what hosts tell of their tenants' traffic and usage. It is from format
+// 6, but for HandOverSheets.
 #pragma once
 
 #include <compare>
@@ -79,6 +79,7 @@ struct ListSheets {
   static constexpr rpc::Type kType = 131;
   using Reply = std::vector<SheetId>;
   // For an operator, the host first brings its own up to date, and also lists damaged ones.
+  // Otherwise it lists only what is on its disk.
   bool for_operator = false;
 };
 
@@ -93,6 +94,13 @@ struct KeepSheet {
   static constexpr rpc::Type kType = 133;
   using Reply = rpc::Done;
   Sheet sheet;
+};
+
+// To a host that is draining. It answers once all of its sheets are on the disks of those that
+// stay.
+struct HandOverSheets {
+  static constexpr rpc::Type kType = 134;
+  using Reply = rpc::Done;
 };
 
 }  // namespace neap::host

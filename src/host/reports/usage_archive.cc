@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "files/common.h"
 #include "host/reports/lineage.h"
+#include "host/reports/sheet_list.h"
 
 namespace neap::host {
 namespace {
@@ -39,17 +40,8 @@ bool HasAsLate(const std::set<SheetId>& ids, SheetId id) {
   return found != ids.end() && found->Unversioned() == id.Unversioned();
 }
 
-// The latest version of each, of as many days as hosts keep.
 std::vector<SheetId> WorthKeeping(const std::set<SheetId>& ids) {
-  std::set<Day> days;
-  for (const SheetId id : ids) days.insert(id.day);
-  while (days.size() - days.count(kLineageDay) > SheetStore::kKeptDays) days.erase(days.begin());
-  std::vector<SheetId> kept;
-  for (const SheetId id : ids) {
-    if (days.contains(id.day) && !HasAsLate(ids, {id.day, id.author, id.number, id.version + 1}))
-      kept.push_back(id);
-  }
-  return kept;
+  return SheetList({ids.begin(), ids.end()}).ids();
 }
 
 // A version is deleted only once a later one is stored, so hosts need not take turns.

@@ -1,8 +1,8 @@
-// host/reports/usage_recorder.h: notes what each tenant uses of this host, and keeps that on three
-// hosts. See journal/usage.md.
+// host/reports/usage_recorder.h: notes what each tenant uses of this host, in sheets of which
+// other hosts keep copies. See journal/usage.md.
 #pragma once
 
-#include "host/reports/sheet_store.h"
+#include "host/reports/sheet_copies.h"
 #include "replication/context.h"
 
 namespace neap::host {
@@ -10,7 +10,6 @@ namespace neap::host {
 class UsageRecorder {
  public:
   static constexpr Duration kPeriod = 20s;
-  static constexpr Duration kRepairPause = 2min;
 
   // The few tenants with the most requests in the last period.
   struct Busiest {
@@ -32,40 +31,27 @@ class UsageRecorder {
   [[nodiscard]] SheetStore& sheets() { return store_; }
 
  private:
-  // The hosts that take sheets, by the checksums of their names.
-  using Ring = std::map<std::uint64_t, NodeName>;
-
   [[nodiscard]] bool stores() const { return runtime_.format() >= Format::kV6; }
-  [[nodiscard]] Ring CurrentRing() const;
-  // Other than this host.
-  [[nodiscard]] std::vector<NodeName> KeepersOf(SheetId id, const Ring& ring) const;
-
-  [[nodiscard]] Result<rpc::Peer> PeerOf(const NodeName& host) const;
 
   Task<> RecordForEver();
   // Returns the sheet's new version, if it has one, once the store has it.
   Task<std::optional<Sheet>> Record();
   Task<std::map<DbId, UsageRow>> Count(Duration elapsed);
   Task<> RecordAndSend(Duration limit);
-  Task<Result<>> Send(NodeName keeper, Sheet sheet, Duration limit);
   Task<Result<std::vector<SheetId>>> Answer(ListSheets request);
-
-  Task<> RepairForEver();
-  Task<Result<>> Repair(const Ring& ring);
-  Task<Result<>> SendMissing(NodeName keeper, std::vector<SheetId> ids);
+  Task<Result<rpc::Done>> Answer(HandOverSheets request);
 
   replication::Context& context_;
   io::Runtime& runtime_ = context_.runtime;
   Counting count_;
   SheetStore store_;
-  rpc::Dialer dialer_{runtime_, context_.network};
+  SheetCopies copies_{context_, store_};
 
   Semaphore recording_{1};
   Uptime recorded_ = runtime_.Now();
   std::optional<SheetId> sheet_;
   std::map<DbId, UsageRow> rows_;  // Of that sheet.
   Busiest busiest_;
-  Uptime next_repair_{};
   Scope scope_;
 };
 
