@@ -4,7 +4,7 @@ When a format gets a new version, add a sample beside the old ones, which must n
 
     PYTHONPATH=. /usr/bin/python3 tests/e2e/stored.py tests/e2e/stored/7
 
-Version 0.1 wrote "1", 0.2 wrote "2-released", and so on to "5-released". Builds on the way to
+Version 0.1 wrote "1", 0.2 wrote "2-released", and so on to "6-released". Builds on the way to
 a release wrote "2", "3", "5" and "6".
 """
 

@@ -99,7 +99,7 @@ def as_on_real_machines(cluster, folder):
 def check_whole(cluster):
     for host in cluster.names("host"):
         assert cluster.redis("acme", host).mget(["deleted", *DATA]) == [None, *DATA.values()]
-        assert (cluster.dir / host / "label").read_text().startswith("format 6\n")
+        assert (cluster.dir / host / "label").read_text().startswith("format 7\n")
     assert cluster.json("upgrade")["finished"]
     assert cluster.redis("acme").rpush("new kind of key", "value")
     cluster.run("db", "purge", "acme", "--wait")
@@ -133,7 +133,7 @@ def test_until_it_is_migrated_nothing_changes_a_byte(old, version, tmp_path):
 def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, version):
     old.kill("host", "worker", "etcd")
     assert json.loads(neap("upgrade", "--offline", "--dir", old.dir, "--json").stdout) == {
-        "format": 6, "newest_format": 6, "finished": True, "migrated": True}
+        "format": 7, "newest_format": 7, "finished": True, "migrated": True}
     assert not is_running(old.node("etcd-0")["pid"])
     old.up()
     check_whole(old)
@@ -141,7 +141,7 @@ def test_a_local_cluster_migrates_whole_and_keeps_its_old_program_out(old, versi
 
     old.kill("host-0")
     with running(version):
-        assert "format 6" in refusal(*serve(old, "host-0"))
+        assert "format 7" in refusal(*serve(old, "host-0"))
 
 
 @pytest.mark.release_only

@@ -1,4 +1,4 @@
-"""A running cluster of the last release is upgraded, taken back and upgraded, under load."""
+"""A running cluster of an earlier release is upgraded, taken back and upgraded, under load."""
 
 import contextlib
 import os
@@ -18,8 +18,8 @@ from tools.check.faults.network import Loopback
 from tools.local_cluster import wait_until
 
 RELEASES = Path(os.environ.get("NEAP_RELEASE", ROOT / "build" / "release"))
-RELEASE, OLD_FORMAT = "0.5", 5
-NEW_FORMAT = 6
+LIVE_FORMATS = {"0.5": 5, "0.6": 6}
+NEW_FORMAT = 7
 BUILD = Path(NEAP).parent
 # New commands that a host answers by itself, whatever the format.
 NEED_NO_PRIMARY = ("asking", "cluster", "latency", "readonly", "readwrite", "slowlog",
@@ -61,12 +61,17 @@ def purge_and_read(cluster, cold, changed):
         cluster.neap("db", "verify", name)
 
 
+@pytest.fixture(params=LIVE_FORMATS)
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def old_cluster(tmp_path, port):
-    if not (RELEASES / RELEASE / "neap").exists():
+def old_cluster(tmp_path, port, release):
+    if not (RELEASES / release / "neap").exists():
         stop = pytest.fail if os.environ.get("CI") else pytest.skip
-        stop(f"packaging/build-release has not built version {RELEASE}")
-    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASES / RELEASE)
+        stop(f"packaging/build-release has not built version {release}")
+    cluster = Cluster(BUILD, tmp_path, Loopback(), port, RELEASES / release)
     with contextlib.ExitStack() as running:
         for node in NODES:
             cluster.start(node)
@@ -76,7 +81,7 @@ def old_cluster(tmp_path, port):
     cluster.check_logs()
 
 
-def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
+def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path, release):
     cluster, cold, history = old_cluster, dict(COLD), tmp_path / "history.jsonl"
     old, new = cluster.earlier_program, cluster.program
     cluster.neap("cluster", "set", "--interval", "3s", "--slice-size", "512KiB")
@@ -93,10 +98,10 @@ def test_a_loaded_cluster_goes_forward_back_and_forward(old_cluster, tmp_path):
             for node in first:
                 restart(cluster, node, new)
             purge_and_read(cluster, cold, 0)
-            assert cluster.neap("upgrade")["format"] == OLD_FORMAT
+            assert cluster.neap("upgrade")["format"] == LIVE_FORMATS[release]
             waiting = {node["name"] for node in cluster.neap("upgrade")["waiting_for"]}
             assert waiting == {*HOSTS[3:], WORKERS[1]}
-            with pytest.raises(CommandFailed, match=f"host-3 runs {RELEASE}.0"):
+            with pytest.raises(CommandFailed, match=f"host-3 runs {release}.0"):
                 cluster.neap("upgrade", "--finish")
 
             for node in first:
@@ -212,6 +217,7 @@ def new_requests(old, new):
         ("MEMORY", "USAGE", "text"), ("CLIENT", "KILL", "ID", 1)]
 
 
+@pytest.mark.parametrize("release", ["0.5"], indirect=True)  # Nothing is new since 0.6.
 def test_until_the_finish_what_is_new_is_refused_clearly_and_spoils_nothing(old_cluster, tmp_path):
     cluster = old_cluster
     cluster.neap("db", "create", "cold", "--password", PASSWORD)

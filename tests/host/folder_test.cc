@@ -137,11 +137,11 @@ TEST_F(FolderTest, NewCredentialsKeepTheFoldersEvenAfterTheCatalogWasReplaced) {
 
 TEST_F(FolderTest, AFolderThatIsTooNewIsRefusedAndLeftAlone) {
   Image image = Stop(0);
-  const std::string lines = "format 7\nhost host-0\nshards 8\n";
+  const std::string lines = "format 8\nhost host-0\nshards 8\n";
   image.files[kLabelPath] = fmt::format("{}checksum {:016x}\n", lines, Checksum(lines));
   StartOn(0, image);
   world.RunFor(5s);
-  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 7"));
+  EXPECT_THAT(cluster.exit(0), StartsWith("the data folder is at format 8"));
   EXPECT_EQ(Stop(0).files, image.files);
 }
 
