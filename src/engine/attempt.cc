@@ -239,10 +239,13 @@ bool Attempt::PatchBack(FamilyIndex family, const table::Entry& entry, std::stri
 
 bool Attempt::AdmitPatch(FamilyIndex family, const table::Entry& entry, std::string_view base) {
   NEAP_CHECK(family < tree_.families() && !entry.tombstone);
-  if (format() < Format::kV6 || got_expired_ || entry.value.size() >= kGradualBytes) return false;
+  if (format() < Format::kV6 || got_expired_ || entry.value.size() >= MostPatchBytes(base.size()))
+    return false;
   const std::optional<PatchSizes> sizes = Measure(entry.value);
   if (!sizes || entry.value.size() >= sizes->result_bytes) return false;
   NEAP_CHECK(sizes->base_bytes == base.size());
+  // Flushes, handovers and replays all take the log's bytes for the work and memory that it needs.
+  if (sizes->peak_bytes > base.size() + entry.value.size()) return false;
 
   // A replay reads no file, so the base must have been logged since the last flush began.
   const HashedKey key = memtables_.Hash(entry.key);

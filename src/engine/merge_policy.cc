@@ -75,6 +75,8 @@ std::size_t RunsToFold(std::span<const std::uint64_t> sizes, std::uint64_t slice
 
 std::size_t RunsToMerge(std::span<const std::uint64_t> sizes, std::uint64_t slice_bytes) {
   const std::size_t chosen = RunsToJoin(sizes);
+  // Flushes have not folded them. A burst folds nothing, however small it is once compressed.
+  if (sizes.size() > 2 * kMostRuns) return chosen;
   return chosen > CountWithin(sizes, FoldLimit(slice_bytes)) ? chosen : 0;
 }
 

@@ -31,7 +31,8 @@ inline constexpr double kDeadShareToReclaim = 0.40;
 // The most that a host reads of a slice's runs, to write it again.
 [[nodiscard]] std::uint64_t FoldLimit(std::uint64_t slice_bytes);
 
-// How many runs the pool should merge: none, or more bytes than a flush would fold.
+// How many runs the pool should merge: none, or more bytes than a flush would fold, or any that
+// have piled up.
 [[nodiscard]] std::size_t RunsToMerge(std::span<const std::uint64_t> sizes,
                                       std::uint64_t slice_bytes);
 

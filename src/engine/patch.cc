@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/gradual.h"
 #include "table/entry.h"
 
 namespace neap::engine {
@@ -28,6 +29,10 @@ struct Step {
 
 }  // namespace
 
+std::size_t MostPatchBytes(std::size_t base_bytes) {
+  return std::max(kGradualBytes, base_bytes / 3);
+}
+
 PatchBuilder::PatchBuilder(std::string_view base, std::string& buffer)
     : base_(base), patch_(buffer) {
   patch_.clear();
@@ -45,6 +50,13 @@ void PatchBuilder::Replace(std::size_t offset, std::size_t size, std::string_vie
       with.remove_suffix(1);
     }
     if (size == 0 && with.empty()) return;
+  }
+  std::string padded;
+  const std::size_t end = std::max(reached_, base_.size());
+  if (offset > end && patch_.size() + offset - end < MostPatchBytes(base_.size())) {
+    with = padded.assign(offset - end, '\0').append(with);
+    size += offset - end;
+    offset = end;
   }
   Encoder encoder(patch_);
   encoder.Put(offset - reached_);

@@ -11,13 +11,18 @@ namespace neap::engine {
 // A smaller value is logged whole.
 inline constexpr std::size_t kLeastPatchedBytes = 48;
 
+// So is a value whose patch is this large. A patch is copied in one turn of the loop, but a value
+// that keeps growing must not be logged whole more than a few times over.
+[[nodiscard]] std::size_t MostPatchBytes(std::size_t base_bytes);
+
 class PatchBuilder {
  public:
   // It reuses `buffer`.
   PatchBuilder(std::string_view base, std::string& buffer);
 
   // Puts `with` in the place of that part of the base, which is taken to end in endless zeros. Each
-  // part must come after the last. What the two have in common at either end is left out.
+  // part must come after the last. What the two have in common at either end is left out. Zeros
+  // that the value gains are spelled out, unless they are too many for a patch to be logged.
   void Replace(std::size_t offset, std::size_t size, std::string_view with);
   [[nodiscard]] std::string_view patch() const { return patch_; }
 

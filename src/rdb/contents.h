@@ -76,6 +76,8 @@ class Sink {
   virtual Result<> OnEntry(StreamId id, std::span<const std::string> words) = 0;
   virtual Result<> OnSummary(const StreamSummary& summary) = 0;
   virtual Result<> OnGroup(const Group& group) = 0;
+  // So many words of a value were read that give nothing, as those of a deleted entry.
+  virtual Result<> OnPassedOver(std::size_t /*words*/) { return {}; }
   virtual Result<> OnKeyEnd() { return {}; }
   // Something that is no key's value and was passed over, such as "a library of functions".
   virtual Result<> OnOmitted(std::string_view what) = 0;

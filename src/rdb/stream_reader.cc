@@ -27,6 +27,9 @@ std::int64_t NextFieldCount(Input& input, PackReader& pack) {
   return 0;
 }
 
+// Its flags, two for its id, and its length.
+constexpr std::size_t kWordsAroundEntry = 4;
+
 // A node's first element says which names its entries usually have.
 void ReadNode(Input& input, Entries& entries, Sink& sink) {
   const std::string base_bytes = input.String();
@@ -56,8 +59,11 @@ void ReadNode(Input& input, Entries& entries, Sink& sink) {
       }
     }
     pack.Next();  // For walking backwards.
-    if ((flags & kDeletedEntry) != 0) continue;
     const std::vector<std::string>& words = (flags & kEntryWithUsualNames) != 0 ? usual : own;
+    if ((flags & kDeletedEntry) != 0) {
+      Heed(input, sink.OnPassedOver(kWordsAroundEntry + words.size()));
+      continue;
+    }
     input.Expect(id > entries.last && !words.empty(), kFlaw);
     entries = {entries.count + 1, id};
     if (input.ok()) Heed(input, sink.OnEntry(id, words));

@@ -113,7 +113,7 @@ Task<Result<>> Fill(Call& call, PayloadReader& reader, std::span<const PayloadIt
       NEAP_CO_LET(const bool is_new, co_await Add(collection, item));
       if (!is_new) co_return BadPayload();
     }
-    NEAP_CO_LET(items, reader.Next());
+    NEAP_CO_LET(items, co_await reader.Next(call.meter));
   }
   if constexpr (std::is_same_v<Kind, Table>) {
     co_return collection.Save();
@@ -128,12 +128,12 @@ Task<Result<>> Store(Call& call, std::string_view payload, std::optional<engine:
   NEAP_CO_TRY(memory.Resize(PayloadReader::MemoryBytes(payload)));
   call.meter.Spend(payload.size());
   PayloadReader reader(payload);
-  NEAP_CO_LET(const std::span<const PayloadItem> items, reader.Next());
+  NEAP_CO_LET(const std::span<const PayloadItem> items, co_await reader.Next(call.meter));
   if (items.empty()) co_return BadPayload();
   switch (reader.type()) {
     case Type::kString:
       call.Put(call.key(), items.front().key, expiry);
-      NEAP_CO_TRY(reader.Next());
+      NEAP_CO_TRY(co_await reader.Next(call.meter));
       co_return {};
     case Type::kList:
       NEAP_CO_TRY(co_await Fill<Tree>(call, reader, items));

@@ -30,14 +30,18 @@ PayloadReader::~PayloadReader() {
 
 collections::Type PayloadReader::type() const { return transfer::TypeFor(type_); }
 
-Result<std::span<const PayloadItem>> PayloadReader::Next() {
+Task<Result<std::span<const PayloadItem>>> PayloadReader::Next(Meter& meter) {
   items_.clear();
-  if (!done_) {
+  while (!done_ && items_.empty()) {
+    if (meter.MustRest()) co_await meter.Rest();
     if (!fiber_ && payload_.size() >= kLeastFiberBytes) fiber_.emplace(RunOnFiber, this);
     fiber_ ? fiber_->Resume() : Read();
+    // Items are paid for as they are stored.
+    if (items_.empty()) meter.Spend(spent_bytes_);
+    spent_bytes_ = 0;
   }
-  if (refusal_) return Failure(*refusal_);
-  return items_;
+  if (refusal_) co_return Failure(*refusal_);
+  co_return items_;
 }
 
 void PayloadReader::RunOnFiber(void* self) {
@@ -59,13 +63,20 @@ void PayloadReader::Put(std::string_view key, std::string_view value, double sco
                         std::optional<engine::Expiry> expiry) {
   if (refusal_) return;
   items_.push_back({std::string(key), std::string(value), score, expiry});
-  bytes_ += key.size() + value.size() + kItemBytes;
-  if (bytes_ > collections::kMaxWrittenBytes) {
-    refusal_ = collections::WritesTooMuch().value();
-  } else if (fiber_ && bytes_ >= bytes_given_ + kBytesAtOnce) {
-    bytes_given_ = bytes_;
-    fiber_->Suspend();
-  }
+  const std::size_t bytes = key.size() + value.size() + kItemBytes;
+  bytes_ += bytes;
+  if (bytes_ > collections::kMaxWrittenBytes) refusal_ = collections::WritesTooMuch().value();
+  Spend(bytes);
+}
+
+void PayloadReader::Spend(std::size_t bytes) {
+  spent_bytes_ += bytes;
+  if (fiber_ && !refusal_ && spent_bytes_ >= kBytesAtOnce) fiber_->Suspend();
+}
+
+Result<> PayloadReader::OnPassedOver(std::size_t words) {
+  Spend(words * kItemBytes);
+  return After({});
 }
 
 Result<> PayloadReader::After(const Result<>& step) { return refusal_ ? Failure(*refusal_) : step; }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/meter.h"
 #include "collections/keys.h"
 #include "rdb/contents.h"
 #include "redis/script/fiber.h"
@@ -33,7 +34,7 @@ class PayloadReader final : rdb::Sink {
   [[nodiscard]] static std::size_t MemoryBytes(std::string_view payload);
 
   // They last until the next call, and are none at the end. An error is a reply for the client.
-  Result<std::span<const PayloadItem>> Next();
+  Task<Result<std::span<const PayloadItem>>> Next(Meter& meter);
   // After the first call.
   [[nodiscard]] collections::Type type() const;
 
@@ -43,12 +44,15 @@ class PayloadReader final : rdb::Sink {
   Result<> OnEntry(rdb::StreamId id, std::span<const std::string> words) override;
   Result<> OnSummary(const rdb::StreamSummary& summary) override;
   Result<> OnGroup(const rdb::Group& group) override;
+  Result<> OnPassedOver(std::size_t words) override;
   Result<> OnOmitted(std::string_view what) override;
 
   static void RunOnFiber(void* self);
   void Read();
   void Put(std::string_view key, std::string_view value, double score = 0,
            std::optional<engine::Expiry> expiry = {});
+  // Notes work done, and lets Next have a turn once there has been enough.
+  void Spend(std::size_t bytes);
   // Whether to go on, after a step with this result.
   Result<> After(const Result<>& step);
 
@@ -56,7 +60,7 @@ class PayloadReader final : rdb::Sink {
   rdb::Type type_{};
   std::vector<PayloadItem> items_;
   std::size_t bytes_ = 0;
-  std::size_t bytes_given_ = 0;
+  std::size_t spent_bytes_ = 0;  // Since Next last had a turn.
   std::optional<Error> refusal_;
   bool done_ = false;
   std::optional<script::Fiber> fiber_;

@@ -114,6 +114,26 @@ TEST_F(PatchTest, OnlyTheFirstChangeAfterAFlushIsLoggedWhole) {
   EXPECT_EQ(Tail(), "abcd");
 }
 
+// Bugs 30.3, 30.4 and 30.81.
+TEST_F(PatchTest, TheLogHasEveryByteThatAValueGains) {
+  std::string expected = rig_.Get(db_, "k").value().value();
+  for (const std::size_t gap : {std::size_t{1000}, 2 * kMiB, 600 * kKiB}) {
+    const std::size_t logged = Run([&](Transaction& transaction) -> Task<Result<>> {
+      NEAP_CO_LET(const std::optional<Value> old, co_await transaction.Get(0, "k"));
+      std::string patch;
+      PatchBuilder(old->bytes.view(), patch).Replace(expected.size() + gap, 1, "x");
+      if (!transaction.Patch(0, {"k", patch}, old->bytes.view()))
+        transaction.Put(0, "k", Patched(old->bytes.view(), patch).value(), std::nullopt);
+      co_return {};
+    });
+    // A short gap does not cost the whole value.
+    EXPECT_THAT(logged, testing::AllOf(testing::Gt(gap), testing::Lt(gap + gap / 10)));
+    expected.append(gap, '\0').append("x");
+  }
+  Restart();
+  EXPECT_TRUE(rig_.Get(db_, "k").value() == expected);
+}
+
 TEST_F(PatchTest, NoneIsLoggedBeforeFormat6) {
   rig_.host().runtime().set_format(Format::kV5);
   EXPECT_GT(Append("a"), kBaseBytes);
