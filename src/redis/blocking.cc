@@ -81,10 +81,11 @@ class Wait {
 };
 
 Task<> Wait::Answer(Access access, Args args) {
-  const Uptime began = runtime_.Now();
+  // Of the first try's answer. Before that try nobody watched, so a null could not cover that time.
+  std::optional<Uptime> began;
   std::vector<std::string> resolved;
   std::optional<Uptime> waited_from;
-  Uptime tried = began;
+  Uptime tried = runtime_.Now();
   bool was_away = false;  // For so long that it must not be told that nothing came.
   for (std::vector<std::string_view> words(args.begin(), args.end());;) {
     session_.batch.Add(access, session_.profile.family, words);
@@ -111,7 +112,8 @@ Task<> Wait::Answer(Access access, Args args) {
       resolved = std::exchange(blocked.last_words, {});
       std::ranges::copy(resolved, words.end() - std::ssize(resolved));
     }
-    if (blocked.vigil.most > 0s) deadline_ = began + blocked.vigil.most;
+    if (!began) began = runtime_.Now();
+    if (blocked.vigil.most > 0s) deadline_ = *began + blocked.vigil.most;
     if (waited_from && runtime_.Now() - *waited_from < kLeastWait) {
       co_await io::Sleep(runtime_, kLeastWait);
     }

@@ -94,6 +94,22 @@ TEST(ReturningWaiters, NorAtOneThatHasRestartedAndWasNotToldOfThem) {
   }
 }
 
+// Bug 31.1.
+TEST(ReturningWaiters, ANullCoversAWholeTimeoutThoughTheFirstTryWasHeldUp) {
+  Story story(kNewestFormat);
+  Tenant& waiter = story.Connect(3);
+  ASSERT_EQ(waiter.Do({"EXISTS", "s"}), "0");
+  story.cluster.machine(3).network().Cut(story.cluster.machine(0).network());
+  waiter.Send({"XREAD", "BLOCK", "1000", "STREAMS", "s", "$"});
+  story.world.RunFor(250ms);
+  ASSERT_EQ(story.client.Do({"XADD", "s", "1-1", "f", "v"}), "1-1");
+  const Duration added = story.world.elapsed();
+  story.world.RunFor(150ms);
+  story.cluster.machine(3).network().HealAll();
+  ASSERT_EQ(waiter.Receive(), "(nil)");
+  EXPECT_GE(story.world.elapsed() - added, 1s);
+}
+
 TEST(ReturningWaiters, NorAfterAMove) {
   for (const Format format : kFormats) {
     for (const std::size_t host : {0, 2, 3}) {
