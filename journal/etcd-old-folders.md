@@ -1,5 +1,7 @@
 # A member of etcd does not trust its own folder
 
+This is the rule of 0.6. [A later decision](etcd-terms-and-lists.md) replaced clause 3 and the counting by the config, and closed three of the gaps at the end.
+
 ## The problem
 
 Raft assumes that a disk keeps what it has synced. A member on an old folder breaks that, and nothing in the folder shows it.
@@ -76,8 +78,8 @@ The final rule passed a million seeds each with three, four and five members. Th
 A test by a model that had not written the code then found four more.
 
 - **26.93, a loss.** After `etcd replace`, members whose files still named the old machine counted it as heard. The steps now copy those files first, and an old machine that learns of its successor refuses to run from then on.
-- **26.94, an outage** from the same cause: they waited for the old address. Their log now names the member that they don't know. Taking the members from etcd's log was weighed. But after a snapshot it can't tell a config that is stale from one that `--majority-lost` has just rewritten. It is open, as is the next: `tests/known_issues/test_waiting_members.py` shows both.
-- **26.95, an outage.** Of three, a member whose etcd keeps exiting can hold up the others. It may have the only copy of an entry, so it is treated as one that is away: the operator empties its folder.
+- **26.94, an outage** from the same cause: they waited for the old address. Their log now names the member that they don't know. Taking the members from etcd's log was weighed. But after a snapshot it can't tell a config that is stale from one that `--majority-lost` has just rewritten.
+- **26.95, an outage.** Of three, a member whose etcd keeps exiting can hold up the others. It may have the only copy of an entry, so it is treated as one that is away: the operator empties its folder. `tests/known_issues/test_waiting_members.py` shows it.
 - **26.96, a loss.** In a power loss between `init` and the joining of two new members, the configs said five and etcd had three. So all three started, and two of them were a quorum. Hence the last line of clause 2. The model has no changes of members, so a table of cases tests it.
 
 ## What is left

@@ -22,6 +22,14 @@ struct EtcdPosition {
   std::uint64_t index = 0;
 };
 
+// A member, as Raft counts it.
+struct EtcdSeat {
+  std::uint64_t id = 0;
+  Address peer;
+
+  auto operator<=>(const EtcdSeat&) const = default;
+};
+
 struct EtcdRoster {
   struct Member {
     std::uint64_t id = 0;
@@ -34,6 +42,7 @@ struct EtcdRoster {
 
   [[nodiscard]] const Member* Find(const Address& peer) const;
   [[nodiscard]] bool Lists(const EtcdIdentity& identity) const;
+  [[nodiscard]] std::vector<EtcdSeat> Seats() const;
 
   std::uint64_t cluster = 0;
   std::vector<Member> members;
@@ -41,6 +50,9 @@ struct EtcdRoster {
 
 // A peer writes it as a number, and the gateway as a string. Zero if it is neither.
 [[nodiscard]] std::uint64_t IdOf(const nlohmann::json& field);
+
+// The first in a list of URLs, without its scheme.
+[[nodiscard]] Address AddressOf(const nlohmann::json& urls);
 
 // From the gateway's list of members.
 Result<EtcdRoster> ParseRoster(const nlohmann::json& reply);
@@ -54,6 +66,11 @@ Task<Result<EtcdRoster>> AskRoster(io::Runtime& runtime, Network& network, Addre
 Task<Result<std::optional<EtcdPosition>>> AskAcknowledged(io::Runtime& runtime, Network& network,
                                                           Address leader, std::uint64_t member,
                                                           Duration limit);
+
+// At least the term that a running member is in, with or without a quorum. `asker` must be stopped,
+// since this may listen in its name. It can take an election's timeout, or two.
+Task<Result<std::uint64_t>> AskTerm(io::Runtime& runtime, Network& network,
+                                    EtcdRoster::Member member, EtcdIdentity asker, Duration limit);
 
 // The ids that the member at `peer` has in an etcd that `peers` begin with that token.
 [[nodiscard]] EtcdIdentity FirstIdentity(const std::vector<Address>& peers, const Address& peer,

@@ -35,6 +35,13 @@ Task<bool> SeedIsSpoilt(Replica& replica, Signal& changed) {
   co_return false;
 }
 
+// Whether `heard` comes from a catalog that went back, and has taken other changes since. Only a
+// rebuild may lower the epoch, and it makes the version leap.
+bool HasFallen(const catalog::Database& heard, const catalog::Database& stored) {
+  return heard.config.epoch < stored.config.epoch && !heard.dropped &&
+         heard.version >= stored.version && heard.version - stored.version < catalog::kLeap / 2;
+}
+
 }  // namespace
 
 Replica::Replica(Context& context, DbId id)
@@ -43,7 +50,8 @@ Replica::Replica(Context& context, DbId id)
       granted_until_(context.started + kGrant) {}  // It can't know what it granted before.
 
 void Replica::Confirm(const catalog::Database& record) {
-  if (!confirmed() && record.version < store_.record().version) {
+  if ((!confirmed() && record.version < store_.record().version) ||
+      HasFallen(record, store_.record())) {
     context_.commons.SetWoundBack(store_.id(), true);
     return;
   }
@@ -62,6 +70,7 @@ void Replica::Confirm(const catalog::Database& record) {
 
 void Replica::Learn(catalog::Database record) {
   if (!confirmed() || record.version <= store_.record().version) return;
+  if (HasFallen(record, store_.record())) return;
   if (estranged_ && record.version <= estranged_->version) return;
   if (Misreads(record)) {
     StopLeading(record);

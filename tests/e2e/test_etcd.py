@@ -255,6 +255,27 @@ def test_four_of_five_start_though_the_longest_log_is_of_one_that_keeps_exiting(
     cluster.run("db", "set", "acme", "--interval", "1h")
 
 
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_a_member_learns_the_term_of_others_that_have_yet_to_have_a_quorum(cluster, serve, tmp_path):
+    """Bug 30.130. Those don't serve their client addresses, and the fifth member is down."""
+    (tmp_path / "etcd").write_text(STILLBORN % shutil.which("etcd"))
+    (tmp_path / "etcd").chmod(0o700)
+    cluster.kill("etcd-3", "etcd-4")
+    wait_until(lambda: catalog_state(cluster) == "ok")
+    cluster.create("acme")
+    term = int(ask_member(cluster, "etcd-0", "maintenance/status")["raftTerm"])
+    cluster.kill("etcd")
+    early = [serve(member) for member in MEMBERS[:2]]
+    serve("etcd-3")
+    failing = serve("etcd-2", env=os.environ | {"PATH": str(tmp_path)})
+    wait_until(lambda: failing.poll() is not None and all(
+        Path(f"/proc/{one.pid}/comm").read_text() == "etcd\n" for one in early))
+    serve("etcd-2")
+    wait_until(lambda: members_up(cluster) == 4 and reads_catalog(cluster))
+    # Once for those that started first, once for the third, and once for the election.
+    assert int(ask_member(cluster, "etcd-0", "maintenance/status")["raftTerm"]) >= term + 3
+
+
 # Stands before etcd, and takes until a second member has begun to open its data.
 SLOW_TO_OPEN = """#!/bin/sh
 if [ "$1" != --version ]; then
@@ -539,6 +560,62 @@ def test_the_machine_that_a_member_has_left_no_longer_answers_for_it(site, port)
     assert "was given another machine" in refusal("serve", "etcd", "--config", old)
 
 
+def test_members_whose_files_name_a_machine_that_was_left_wait_for_its_successor(site, port):
+    """Bugs 26.93 and 26.94. The old machine never sees the new one, and starts again."""
+    init(site.folder, port)
+    site.start()
+    wait_until(lambda: all_ready(site.cluster) and members_up(site.cluster) == 3)
+    stale = {config: config.read_text() for config in site.folder.glob("machines/*/etcd-*.toml")}
+    site.stop("etcd-1")
+    neap("etcd", "replace", "etcd-1", "--to", "127.0.0.4", "--dir", site.folder, "--port", port)
+    site.start()
+    wait_until(lambda: members_up(site.cluster) == 3)
+    site.cluster.create("acme")
+    site.stop(*MEMBERS)
+
+    log = site.folder / "members.log"
+    members = {}
+    with log.open("w") as output:
+        for config, text in stale.items():
+            config.with_suffix(".old").write_text(text)
+            members[config.stem] = site.running.enter_context(subprocess.Popen(
+                [NEAP, "serve", "etcd", "--config", config.with_suffix(".old")], stderr=output))
+            site.running.callback(members[config.stem].kill)
+    wait_until(lambda: "waits for 127.0.0.4" in log.read_text() or reads_catalog(site.cluster))
+    assert not reads_catalog(site.cluster)
+
+    stop(members["etcd-1"])
+    site.start("etcd-1")
+    wait_until(lambda: members_up(site.cluster) == 3 and reads_catalog(site.cluster))
+
+
+def test_a_member_that_goes_back_to_when_it_was_alone_joins_as_a_new_one(site, port):
+    """Bugs 30.100 and 30.101."""
+    def start_with(members):
+        neap("init", "--dir", site.folder, "--port", port, "--data", "data", "--etcd",
+             ",".join(MACHINES[:members]), "--hosts", ",".join([MACHINES[0]] * 3),
+             "--workers", MACHINES[0])
+        site.start()
+        wait_until(lambda: members_up(site.cluster) == members, 180)
+
+    folder = site.folder / "machines" / MACHINES[0] / "data/etcd-0"
+    start_with(1)
+    site.stop("etcd-0")
+    alone = shutil.copytree(folder, site.folder / "alone")
+    site.start()
+    start_with(3)
+    wait_until(lambda: all_ready(site.cluster))
+    site.cluster.create("acme")
+    site.stop(*MEMBERS)
+    shutil.rmtree(folder)
+    alone.rename(folder)
+    site.start()
+    wait_until(lambda: members_up(site.cluster) == 3)
+    assert (folder / "removed-member").exists()
+    wait_until(lambda: catalog_state(site.cluster) == "ok")
+    site.cluster.run("db", "set", "acme", "--interval", "1h")
+
+
 @pytest.mark.parametrize("before, after", [(1, 3), (1, 5), (3, 5)])
 def test_init_adds_members(site, port, before, after):
     def init_with(members, hosts, run=neap):
@@ -592,3 +669,17 @@ def test_each_version_of_etcd_gets_the_flags_that_it_knows(tmp_path, port, versi
                  env=os.environ | {"PATH": str(tmp_path)}).stdout
     assert flags.count("--experimental-") == experimental
     assert "watch-progress-notify-interval=" in flags
+
+
+def test_etcd_is_told_to_use_no_proxy(tmp_path, port):
+    """Bug 30.104. Go uses none for loopback anyway, so this looks at what etcd is given."""
+    neap("init", "--dir", tmp_path, "--port", port, "--data", "data", "--etcd", MACHINES[0],
+         "--hosts", MACHINES[0], "--workers", MACHINES[0])
+    stand_in = tmp_path / "etcd"
+    stand_in.write_text('#!/bin/sh\necho "etcd Version: 3.4.23 <$NO_PROXY> <$no_proxy>"\n')
+    stand_in.chmod(0o700)
+    machine = tmp_path / "machines" / MACHINES[0]
+    (machine / "data/etcd-0/member/wal").mkdir(parents=True)
+    given = {"PATH": str(tmp_path), "NO_PROXY": "localhost"}
+    assert "<*> <*>" in neap("serve", "etcd", "--config", machine / "etcd-0.toml",
+                             env=os.environ | given).stdout

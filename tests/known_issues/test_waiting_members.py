@@ -64,31 +64,6 @@ class Site(Cluster):
         return self.members_up() >= 2 and not self.neap("pool", "pause", check=False).returncode
 
 
-@open_bug("26.94")
-def test_members_start_though_their_files_name_a_machine_that_was_replaced():
-    with Site() as c:
-        def copy_the_others_files():
-            for member, machine in zip(MEMBERS[:2], MACHINES):
-                c.copy_files(member, machine)
-
-        wait_for(lambda: c.members_up() == 3 and c.takes_a_change(), 60, "etcd begins")
-        c.stop("etcd-2"), shutil.rmtree(f"{c.scratch}/etcd-2")
-        replace = ["etcd", "replace", "etcd-2", "--to", "127.0.0.4", "--dir", c.dir]
-        wait_for(lambda: not neap(*replace, "--port", c.port, check=False).returncode, 60,
-                 "the member is replaced")
-        c.copy_files("etcd-2", "127.0.0.4")
-        if CONTROL:
-            copy_the_others_files()
-        wait_for(lambda: c.members_up() == 3, 60, "the new member joins")
-
-        c.stop(*MEMBERS)
-        by_themselves = within(15, c.takes_a_change)
-        if not by_themselves:
-            copy_the_others_files(), c.stop(*MEMBERS[:2])
-            wait_for(c.takes_a_change, 60, "the new files help")
-        assert by_themselves, "all three members are up, and wait for the old machine"
-
-
 @open_bug("26.95")
 def test_two_sound_members_start_beside_one_that_keeps_exiting():
     with Site() as c:

@@ -78,6 +78,13 @@ struct EtcdTest : OsTest {
     while (member.process.Running()) std::this_thread::sleep_for(1ms);
   }
 
+  [[nodiscard]] fs::path FolderOf(const Member& member) const {
+    return folder() / member.peer / "member";
+  }
+  [[nodiscard]] EtcdFolder Stored(const Member& member) const {
+    return ReadEtcdFolder(FolderOf(member)).value_or(EtcdFolder{});
+  }
+
   void AwaitQuorum() {
     RunUntil(runtime(), [&] { return runtime().Run(etcd().Get("any")).has_value(); });
   }
@@ -142,7 +149,7 @@ TEST_F(EtcdTest, CommittingNothingAddsAnEntryThatTheLogAndTheLeaderBothShow) {
   EXPECT_GT(after.index, before.index);
   EXPECT_EQ(Do(etcd().List("")).revision, revision);
 
-  const EtcdLog log = ReadEtcdLog(folder() / members[0].peer / "member/wal").value_or(EtcdLog{});
+  const EtcdLog log = Stored(members[0]).log;
   EXPECT_TRUE(roster.Lists(log.identity));
   EXPECT_EQ(log.term, after.term);
   EXPECT_EQ(log.vote, log.identity.member);
@@ -154,7 +161,7 @@ TEST_F(EtcdTest, CommittingNothingAddsAnEntryThatTheLogAndTheLeaderBothShow) {
 TEST_F(EtcdTest, ALogIsReadUpToItsFirstTornRecordInWhicheverFile) {
   StartCluster(1);
   const fs::path wal = folder() / members[0].peer / "member/wal";
-  const auto last_index = [&] { return ReadEtcdLog(wal).value_or(EtcdLog{}).last_index; };
+  const auto last_index = [&] { return Stored(members[0]).log.last_index; };
   const auto second_file = [&] {
     for (const auto& file : fs::directory_iterator(wal)) {
       if (file.path().filename().native().starts_with("0000000000000001-")) return file.path();
@@ -176,7 +183,66 @@ TEST_F(EtcdTest, ALogIsReadUpToItsFirstTornRecordInWhicheverFile) {
   spoil(second_file(), Must(ReadFile(second_file())).find("torn-key"));
   EXPECT_EQ(last_index(), before);
   for (const auto& file : fs::directory_iterator(wal)) spoil(file.path(), 24);
-  EXPECT_FALSE(ReadEtcdLog(wal).has_value());
+  EXPECT_FALSE(ReadEtcdFolder(FolderOf(members[0])).has_value());
+}
+
+TEST_F(EtcdTest, AFolderNamesItsMembersFromItsLogAndFromItsSnapshot) {
+  flags = {"--snapshot-count=40"};
+  StartCluster(3);
+  const auto agrees = [&] {
+    const Result<EtcdRoster> roster = runtime().Run(etcd().ReadRoster());
+    (void)runtime().Run(etcd().CommitNothing());  // A commit is stored with the next entry.
+    const EtcdFolder stored = Stored(members[0]);
+    return roster && std::ranges::is_permutation(stored.members, roster->Seats()) &&
+           stored.next_members == stored.members;
+  };
+  RunUntil(runtime(), agrees);
+  EXPECT_EQ(Stored(members[0]).members.size(), 3);
+  RunUntil(runtime(), [&] {
+    (void)runtime().Run(etcd().CommitNothing());
+    return std::ranges::any_of(fs::directory_iterator(FolderOf(members[0]) / "snap"),
+                               [](auto& file) { return file.path().extension() == ".snap"; });
+  });
+  RunUntil(runtime(), agrees);
+  RunUntil(runtime(),
+           [&] { return runtime().Run(etcd().RemoveMember(members[2].peer)).has_value(); });
+  RunUntil(runtime(), agrees);
+  EXPECT_EQ(Stored(members[0]).members.size(), 2);
+}
+
+TEST_F(EtcdTest, EtcdStartsInARaisedTermEvenAfterATornWrite) {
+  StartCluster(1);
+  Settle("kept");
+  const fs::path file = FolderOf(members[0]) / "wal/0000000000000000-0000000000000000.wal";
+  const auto overwrite = [&](std::size_t offset, const std::string& bytes) {
+    std::fstream(file).seekp(static_cast<std::streamoff>(offset)) << bytes;
+  };
+  const auto end = [&] { return Must(ReadFile(file)).find_last_not_of('\0') / 8 * 8 + 8; };
+  for (const bool torn : {false, true}) {
+    Kill(members[0]);
+    // Its record then ends in a byte that is not zero.
+    Must(RaiseEtcdTerm(FolderOf(members[0]), Stored(members[0]).log.term + 1));
+    const EtcdLog before = Stored(members[0]).log;
+    // Only the first sector of 2,048 bytes.
+    if (torn) overwrite(end(), std::string("\0\x08\0\0\0\0\0\0", 8) + std::string(200, 'x'));
+    Must(RaiseEtcdTerm(FolderOf(members[0]), before.term + 200));
+    Must(RaiseEtcdTerm(FolderOf(members[0]), before.term));
+    EXPECT_EQ(Stored(members[0]).log.term, before.term + 200);
+    EXPECT_EQ(Stored(members[0]).log.last_index, before.last_index);
+    Start(members[0]);
+    Settle(torn ? "later" : "sooner");
+    EXPECT_EQ(Do(etcd().Get("kept")), "v");
+    EXPECT_GT(Stored(members[0]).log.last_term, before.term + 200);
+  }
+
+  EXPECT_FALSE(RaiseEtcdTerm(FolderOf(members[0]), 1000).has_value()) << "while it runs";
+
+  // What follows damage may have been acknowledged, so it is not cut off.
+  Kill(members[0]);
+  overwrite(Must(ReadFile(file)).find("kept"), "lost");
+  const std::size_t before = end();
+  EXPECT_FALSE(RaiseEtcdTerm(FolderOf(members[0]), 1000).has_value());
+  EXPECT_EQ(end(), before);
 }
 
 TEST_F(EtcdTest, SwapsOnlyIfTheGuardHolds) {

@@ -92,6 +92,9 @@ Result<> RunEtcd(const NodeConfig& config) {
     setenv("ETCD_STRICT_RECONFIG_CHECK", "false", 0);  // NOLINT(concurrency-mt-unsafe): as below.
   // A failover is a burst of JSON, and with a small heap it would collect garbage all the time.
   setenv("GOGC", "300", 0);  // NOLINT(concurrency-mt-unsafe): no other thread is left.
+  // Members dial each other directly, as all nodes do. Go would heed HTTPS_PROXY.
+  for (const char* name : {"NO_PROXY", "no_proxy"})
+    setenv(name, "*", 1);  // NOLINT(concurrency-mt-unsafe): as above.
   return os::Execute(Command(program, new_flag, config, entry));
 }
 

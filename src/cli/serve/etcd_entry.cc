@@ -205,7 +205,10 @@ Result<Entry> AwaitEntry(const NodeConfig& config) {
   NEAP_LET(const auto environment, os::Environment::Open(access));
   if (has_data) {
     NEAP_LET(const Verdict verdict, AwaitReturn(*environment, config));
-    if (!verdict.flaw) return Entry{config.members};
+    if (!verdict.flaw) {
+      NEAP_TRY(os::RaiseEtcdTerm(config.dir / "member", verdict.term));
+      return Entry{config.members};
+    }
     spdlog::warn("{} can't start on {}: {}. It joins as a new one, and keeps the old data in {}",
                  config.name, config.dir.native(), *verdict.flaw, kAsideFolder);
     NEAP_TRY(SetDataAside(config.dir));

@@ -1,5 +1,7 @@
 #include "cli/serve/etcd_founding.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -42,6 +44,10 @@ Founding::Founding(os::Environment& environment, const NodeConfig& config,
   });
   handlers_.On<GetToken>([this](rpc::Channel&, GetToken) -> Task<Result<GetToken::Reply>> {
     co_return GetToken::Reply{Token()};
+  });
+  handlers_.On<GetFolder>([this](rpc::Channel&, GetFolder) -> Task<Result<GetFolder::Reply>> {
+    co_return GetFolder::Reply{
+        .name = config_.name, .replaces = absl::StrSplit(config_.replaces, ',', absl::SkipEmpty())};
   });
 }
 

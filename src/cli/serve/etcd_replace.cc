@@ -61,8 +61,7 @@ std::string Advice(const ReplaceOptions& options, const Site& site) {
   }
   return fmt::format(
       "1. See that the old machine never starts {1} again.\n"
-      "2. Copy every other machine's folder to it again. A member reads there whom it must hear "
-      "after a power loss.\n"
+      "2. Copy every other machine's folder to it again.\n"
       "3. Copy {0} to /etc/neap there, and start {1} with an empty data folder. It joins by "
       "itself.\n"
       "4. A node uses the new member once it has restarted, so restart them one at a time before "
@@ -96,6 +95,8 @@ Result<> Replace(const ReplaceOptions& options) {
     NodeConfig moved = ConfigFor(cluster, *member, "");
     NEAP_LET(moved.token, ReadSetting(old_file, "token"));
     NEAP_LET(moved.dir, ReadSetting(old_file, "dir"));
+    NEAP_LET(const std::string earlier, ReadSetting(old_file, "replaces"));
+    moved.replaces = earlier.empty() ? old_peer : earlier + "," + old_peer;
     NEAP_TRY(os::CreatePrivateFolder(site.FolderOf(options.machine)));
     NEAP_TRY(WriteNodeConfig(site.ConfigFile(*member), moved));
     for (const ClusterFile::Node& node : cluster.nodes) {

@@ -16,7 +16,8 @@ namespace {
 
 using State = Standing::State;
 
-// A leader that has lost its quorum steps down within two of etcd's election timeouts.
+// Within two of etcd's election timeouts, a leader with no quorum steps down, and a member with no
+// leader asks for votes.
 constexpr Duration kStepDownLimit = 2500ms;
 // How long it goes on asking for members that it could start without.
 constexpr Duration kStragglerWait = 3s;
@@ -31,15 +32,18 @@ class Returning {
         runtime_(environment.runtime()),
         config_(config),
         peers_(std::move(peers)),
-        log_(os::ReadEtcdLog(config.dir / "member" / "wal")),
+        folder_(os::ReadEtcdFolder(config.dir / "member")),
         roll_call_(environment, peers_, peers_.at(config.name)),
         server_(runtime_, handlers_) {
-    handlers_.On<GetLog>([this](rpc::Channel&, GetLog call) -> Task<Result<GetLog::Reply>> {
-      may_lead_until_[call.asker] = runtime_.Now();
-      if (std::ranges::none_of(peers_, [&](auto& peer) { return peer.second == call.asker; }))
-        stranger_ = call.asker;
-      co_return GetLog::Reply{log_, log_ && (being_judged_ || has_turn())};
+    if (folder_) AskAlso(*folder_);
+    handlers_.On<GetLog>([this](rpc::Channel&, GetLog) -> Task<Result<GetLog::Reply>> {
+      co_return folder_ ? GetLog::Reply{folder_->log, starting()} : GetLog::Reply{};
     });
+    handlers_.On<GetFolder>(
+        [this](rpc::Channel&, GetFolder call) -> Task<Result<GetFolder::Reply>> {
+          roll_call_.Add(call.asker);  // It may replace one that the config still names.
+          co_return GetFolder::Reply{config_.name, folder_, starting()};
+        });
   }
 
   Task<Result<Verdict>> Run() {
@@ -50,11 +54,18 @@ class Returning {
   }
 
  private:
+  // Whatever this member has forgotten came before it stopped, so one answer will do for good.
+  struct HeardTerm {
+    std::uint64_t term = 0;
+    std::optional<Uptime> first_asked;
+    bool being_asked = false;
+  };
+
   Task<Result<Verdict>> AwaitQuorum() {
     for (;; co_await io::Sleep(runtime_, kMemberAskPause)) {
       const Result<os::EtcdRoster> roster = co_await environment_.etcd().ReadRoster();
       // It may have the only true catalog, if the others began afresh for want of their disks.
-      if (roster && log_ && roster->cluster != log_->identity.cluster) {
+      if (roster && IsForeign(roster->cluster)) {
         co_return Fail(ErrorKind::kInvalid,
                        "{} holds the data of another etcd than the other members run. If theirs is "
                        "the right one, empty that folder",
@@ -69,41 +80,30 @@ class Returning {
   }
 
   Task<Result<Verdict>> Judge(const os::EtcdRoster& roster) {
-    if (!log_) co_return Verdict{"its log can't be read"};
-    if (!roster.Lists(log_->identity)) co_return Verdict{"etcd does not list its member"};
+    if (!folder_) co_return Verdict{"its log can't be read"};
+    const os::EtcdIdentity own = folder_->log.identity;
+    if (auto flaw = FindFlaw(*folder_, roster, {})) co_return Verdict{std::move(flaw)};
     NEAP_CO_TRY(co_await environment_.etcd().CommitNothing());
-    // A leader never sends again what a member has acknowledged to it, and tells it to apply that.
     NEAP_CO_LET(const std::optional<os::EtcdPosition> acknowledged,
-                co_await environment_.etcd().ReadAcknowledged(roster, log_->identity.member));
+                co_await environment_.etcd().ReadAcknowledged(roster, own.member));
     if (!acknowledged) co_return Verdict{"etcd's leader does not say how far its log should go"};
-    if (acknowledged->index == 0 ||
-        (log_->last_term == acknowledged->term && log_->last_index >= acknowledged->index)) {
-      co_return Verdict{};
-    }
-    co_return Verdict{"it lacks entries that it has acknowledged, so it has gone back"};
+    co_return Verdict{FindFlaw(*folder_, roster, *acknowledged), acknowledged->term};
   }
 
   Task<Result<Verdict>> AwaitTurn() {
     for (std::optional<Uptime> could_start;;) {
       const Uptime asked = runtime_.Now();
       const std::map<Address, MemberAnswer> answers = co_await roll_call_.Ask();
-      std::vector<Standing> members;
-      std::size_t own = 0;
-      unheard_.clear();
-      for (const auto& [member, peer] : peers_) {
-        const auto answer = answers.find(peer);
-        if (member == config_.name) own = members.size();
-        members.push_back(answer == answers.end() ? StandingOf(log_)
-                                                  : StandingOf(peer, answer->second, asked));
-        if (members.back().state == State::kSilent) unheard_.push_back(member);
-      }
+      const std::vector<Standing> members = StandingsOf(answers);
+      const std::size_t own =
+          std::ranges::find(members, peers_.at(config_.name), &Standing::peer) - members.begin();
       const bool had_turn = has_turn();  // So all through this round it has said that it starts.
-      turn_ = log_ ? DecideTurn(members, own) : Turn::kFollow;
+      turn_ = folder_ ? DecideTurn(members, own) : Turn::kFollow;
       if (has_turn() && !could_start) could_start = asked;
       if (had_turn && has_turn() &&
           (turn_ == Turn::kStart || runtime_.Now() - *could_start >= kStragglerWait)) {
         co_await AwaitCompany(answers);
-        co_return Verdict{};
+        co_return Verdict{.term = NextTerm(members)};
       }
       if (had_turn || !has_turn()) co_await io::Sleep(runtime_, kMemberAskPause);
     }
@@ -127,31 +127,77 @@ class Returning {
 
   [[nodiscard]] bool has_turn() const { return turn_ >= Turn::kStartWithoutSome; }
 
+  [[nodiscard]] bool starting() const { return folder_ && (being_judged_ || has_turn()); }
+
   [[nodiscard]] bool IsForeign(std::uint64_t cluster) const {
-    return log_ && cluster != log_->identity.cluster;
+    return folder_ && cluster != folder_->log.identity.cluster;
   }
 
-  [[nodiscard]] Standing StandingOf(const std::optional<os::EtcdLog>& log) const {
-    if (!log) return {State::kEmpty};
-    if (IsForeign(log->identity.cluster)) return {State::kForeign};
-    return {State::kWaits, log->last_term, log->last_index,
-            log->term,     log->vote,      log->identity.member};
-  }
-
-  // One that has run since before this member stopped may still lead, and count on what this one
-  // acknowledged then. So it is passed over until it must have stepped down, or found a quorum.
-  Standing StandingOf(const Address& peer, const MemberAnswer& answer, Uptime asked) {
-    if (!answer.heard) return {State::kSilent};
-    if (!answer.roster) {
-      may_lead_until_[peer] = asked;
-      const Standing waiting = StandingOf(answer.log);
-      return answer.starting && waiting.state == State::kWaits ? Standing{State::kRuns} : waiting;
+  // The config may be older or newer than what etcd has.
+  void AskAlso(const os::EtcdFolder& folder) {
+    for (const auto* seats : {&folder.members, &folder.next_members}) {
+      const std::uint64_t id = folder.log.identity.member;
+      if (std::ranges::count(*seats, id, &os::EtcdSeat::id) == 0) continue;  // From before it.
+      for (const os::EtcdSeat& seat : *seats) roll_call_.Add(seat.peer);
     }
-    if (IsForeign(answer.roster->cluster)) return {State::kForeign};
-    const Uptime until =
-        may_lead_until_.try_emplace(peer, runtime_.Now() + kStepDownLimit).first->second;
-    if (runtime_.Now() < until) return {State::kSilent};
-    return {.state = State::kRuns, .listed = answer.roster->members.size()};
+  }
+
+  // In the order of their names.
+  std::vector<Standing> StandingsOf(std::map<Address, MemberAnswer> answers) {
+    answers[peers_.at(config_.name)] = {.heard = true, .folder = folder_};
+    std::multimap<NodeName, Standing> by_name;
+    unheard_.clear();
+    for (const auto& [peer, answer] : answers) {
+      const auto known = std::ranges::find(peers_, peer, [](auto& one) { return one.second; });
+      Standing standing = StandingOf(peer, answer);
+      standing.peer = peer;
+      standing.configured = known != peers_.end();
+      standing.given_up = std::ranges::any_of(answers, [&](const auto& other) {
+        return std::ranges::count(other.second.replaces, peer) > 0;
+      });
+      AskAlso(standing.folder);
+      const NodeName& name = standing.configured ? known->first : answer.name;
+      if (standing.state == State::kSilent && !standing.given_up)
+        unheard_.push_back(standing.configured ? name : peer);
+      by_name.emplace(name, std::move(standing));
+    }
+    const auto standings = std::views::values(by_name);
+    return {standings.begin(), standings.end()};
+  }
+
+  Standing StandingOf(const Address& peer, const MemberAnswer& answer) {
+    if (!answer.roster) terms_[peer].first_asked.reset();  // It may be frozen.
+    if (!answer.heard) return {State::kSilent};
+    if (answer.roster) return StandingOfRunning(peer, *answer.roster);
+    if (!answer.folder) return {State::kEmpty};
+    if (IsForeign(answer.folder->log.identity.cluster)) return {State::kForeign};
+    os::EtcdFolder folder = *answer.folder;
+    terms_[peer].term = folder.log.term;
+    if (folder.log.last_index > 0 && folder.next_members.empty()) {  // It can't tell them.
+      for (const auto& [member, address] : peers_) folder.members.push_back({0, address});
+    }
+    return {answer.starting ? State::kRuns : State::kWaits, std::move(folder)};
+  }
+
+  // It is passed over until it has told its term, or else can't still lead without a quorum.
+  Standing StandingOfRunning(const Address& peer, const os::EtcdRoster& roster) {
+    if (!folder_ || IsForeign(roster.cluster)) return {State::kForeign};
+    const os::EtcdRoster::Member* const member = roster.Find(peer);
+    HeardTerm& heard = terms_[peer];
+    if (!heard.first_asked) heard.first_asked = runtime_.Now();
+    if (heard.term == 0 && member != nullptr && !std::exchange(heard.being_asked, true))
+      questions_.Spawn(AskTerm(*member, folder_->log.identity, heard));
+    if (heard.term == 0 && runtime_.Now() < *heard.first_asked + kStepDownLimit)
+      return {State::kSilent};
+    const os::EtcdIdentity identity{roster.cluster, member != nullptr ? member->id : 0};
+    return {State::kRuns, {{.identity = identity, .term = heard.term}, roster.Seats()}};
+  }
+
+  Task<> AskTerm(os::EtcdRoster::Member member, os::EtcdIdentity own, HeardTerm& heard) {
+    const Result<std::uint64_t> term = co_await os::AskTerm(runtime_, environment_.network(),
+                                                            std::move(member), own, kStepDownLimit);
+    heard.term = std::max(heard.term, term.value_or(0));
+    heard.being_asked = false;
   }
 
   Task<> Remind() {
@@ -169,12 +215,6 @@ class Returning {
             "see \"Mend etcd\" in the runbook",
             config_.name, obstacle_);
       }
-      if (!stranger_.empty()) {
-        spdlog::warn(
-            "A member at {} has called, and `members` does not list it. If it is new, give this "
-            "machine its new files, and restart {}",
-            stranger_, config_.name);
-      }
     }
   }
 
@@ -182,16 +222,16 @@ class Returning {
   io::Runtime& runtime_;
   const NodeConfig& config_;
   const std::map<NodeName, Address> peers_;
-  const std::optional<os::EtcdLog> log_;
+  const std::optional<os::EtcdFolder> folder_;
   RollCall roll_call_;
-  std::map<Address, Uptime> may_lead_until_;
-  Address stranger_;  // A member that has asked, and that the config does not list.
+  std::map<Address, HeardTerm> terms_;
   bool being_judged_ = false;
   Turn turn_ = Turn::kHearMore;
   std::vector<NodeName> unheard_;
   std::string obstacle_ = "no answer yet";
   rpc::Handlers handlers_;
   rpc::Server server_;
+  Scope questions_;
 };
 
 }  // namespace

@@ -1,9 +1,7 @@
 // cli/serve/etcd_return.h: when a member of etcd that has data may start on it.
 //
-// Its folder may have gone back, and have lost entries and votes that the others count on. If they
-// have a quorum, it has them commit an entry without it. A majority then has all that came before,
-// so whatever it has forgotten, it is no more than a member that is behind. If they have no quorum,
-// it goes by etcd_start_rule.h.
+// It asks the others until etcd_start_rule.h lets it: a quorum of them, which it has commit an
+// entry without it, or else each by itself.
 #pragma once
 
 #include <optional>
@@ -17,6 +15,7 @@ namespace neap::cli {
 struct Verdict {
   // If it must join as a new member instead: what a quorum has found wrong with its data.
   std::optional<std::string> flaw;
+  std::uint64_t term = 0;  // If not: it must not start in an earlier one.
 };
 
 Result<Verdict> AwaitReturn(os::Environment& environment, const NodeConfig& config);

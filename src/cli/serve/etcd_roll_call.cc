@@ -29,25 +29,39 @@ RollCall::RollCall(os::Environment& environment, const std::map<NodeName, Addres
     : environment_(environment),
       own_(std::move(own)),
       dialer_(environment.runtime(), environment.network()) {
-  for (const auto& [member, peer] : peers) {
-    if (peer != own_) others_.push_back(peer);
-  }
+  for (const auto& [member, peer] : peers) Add(peer);
+}
+
+void RollCall::Add(const Address& peer) {
+  if (peer != own_ && !peer.empty()) others_.insert(peer);
 }
 
 Task<std::map<Address, MemberAnswer>> RollCall::Ask() {
+  const std::vector<Address> asked(others_.begin(), others_.end());
   std::vector<Task<MemberAnswer>> calls;
-  calls.reserve(others_.size());
-  for (const Address& peer : others_) calls.push_back(AskOne(peer));
+  calls.reserve(asked.size());
+  for (const Address& peer : asked) calls.push_back(AskOne(peer));
   std::map<Address, MemberAnswer> answers;
   for (MemberAnswer& answer : co_await WhenAll(std::move(calls)))
-    answers[others_[answers.size()]] = std::move(answer);
+    answers[asked[answers.size()]] = std::move(answer);
   co_return answers;
 }
 
-// All at once, since etcd and a member that waits may each sit on the other's kind of question.
+// Earlier versions tell less, and refuse the later questions.
+Task<Result<GetFolder::Reply>> RollCall::AskWaiting(Address peer) {
+  Result<GetFolder::Reply> reply = co_await dialer_.Call(peer, GetFolder{own_}, kMemberAskLimit);
+  if (reply || reply.error().kind != ErrorKind::kInvalid) co_return reply;
+  const Result<GetLog::Reply> old = co_await dialer_.Call(peer, GetLog{own_}, kMemberAskLimit);
+  if (!old) NEAP_CO_TRY(co_await dialer_.Call(peer, GetToken{}, kMemberAskLimit));
+  GetFolder::Reply told{.starting = old && old->starting};
+  if (old && old->log) told.folder = os::EtcdFolder{*old->log};
+  co_return told;
+}
+
+// Both at once, since etcd and a member that waits may each sit on the other's kind of question.
 Task<MemberAnswer> RollCall::AskOne(Address peer) {
   const Promise<MemberAnswer> answer;
-  int calls_left = 3;
+  int calls_left = 2;
   Scope calls;
   calls.Spawn(Report(
       os::AskRoster(environment_.runtime(), environment_.network(), peer, kMemberAskLimit),
@@ -56,14 +70,15 @@ Task<MemberAnswer> RollCall::AskOne(Address peer) {
       },
       answer, calls_left));
   calls.Spawn(Report(
-      dialer_.Call(peer, GetLog{own_}, kMemberAskLimit),
-      [](const GetLog::Reply& reply) {
-        return MemberAnswer{.heard = true, .log = reply.log, .starting = reply.starting};
+      AskWaiting(peer),
+      [](const GetFolder::Reply& reply) {
+        return MemberAnswer{.heard = true,
+                            .folder = reply.folder,
+                            .starting = reply.starting,
+                            .name = reply.name,
+                            .replaces = reply.replaces};
       },
       answer, calls_left));
-  calls.Spawn(Report(
-      dialer_.Call(peer, GetToken{}, kMemberAskLimit),
-      [](const GetToken::Reply&) { return MemberAnswer{.heard = true}; }, answer, calls_left));
   co_return co_await answer.Get();
 }
 

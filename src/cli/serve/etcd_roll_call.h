@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/serve/node_config.h"
@@ -40,13 +41,27 @@ struct GetLog {
   Address asker;  // It waits too.
 };
 
+// Both answer this, from version 0.7 on.
+struct GetFolder {
+  static constexpr rpc::Type kType = 104;
+  struct Reply {
+    NodeName name;
+    std::optional<os::EtcdFolder> folder;
+    bool starting = false;
+    std::vector<Address> replaces;  // If it has no data: the operator has given up these machines.
+  };
+  Address asker;  // It waits too.
+};
+
 struct MemberAnswer {
   bool heard = false;
   std::optional<os::EtcdRoster> roster;  // If it runs: what it believes.
-  std::optional<os::EtcdLog> log;        // If it waits, with a log.
+  std::optional<os::EtcdFolder> folder;  // If it waits, with a log.
   bool starting = false;
+  NodeName name;  // If it has told.
+  std::vector<Address> replaces;
 
-  [[nodiscard]] bool empty() const { return heard && !roster && !log; }
+  [[nodiscard]] bool empty() const { return heard && !roster && !folder; }
 };
 
 // The peer addresses in a member's config.
@@ -56,15 +71,18 @@ class RollCall {
  public:
   RollCall(os::Environment& environment, const std::map<NodeName, Address>& peers, Address own);
 
+  // From now on it asks there too.
+  void Add(const Address& peer);
   // All of the others, by peer address.
   Task<std::map<Address, MemberAnswer>> Ask();
 
  private:
   Task<MemberAnswer> AskOne(Address peer);
+  Task<Result<GetFolder::Reply>> AskWaiting(Address peer);
 
   os::Environment& environment_;
   const Address own_;
-  std::vector<Address> others_;
+  std::set<Address> others_;
   rpc::Dialer dialer_;
 };
 
