@@ -579,7 +579,7 @@ def test_members_whose_files_name_a_machine_that_was_left_wait_for_its_successor
         for config, text in stale.items():
             config.with_suffix(".old").write_text(text)
             members[config.stem] = site.running.enter_context(subprocess.Popen(
-                [NEAP, "serve", "etcd", "--config", config.with_suffix(".old")], stderr=output))
+                [NEAP, "serve", "etcd", "--config", config.with_suffix(".old")], stdout=output))
             site.running.callback(members[config.stem].kill)
     wait_until(lambda: "waits for 127.0.0.4" in log.read_text() or reads_catalog(site.cluster))
     assert not reads_catalog(site.cluster)
@@ -591,20 +591,18 @@ def test_members_whose_files_name_a_machine_that_was_left_wait_for_its_successor
 
 def test_a_member_that_goes_back_to_when_it_was_alone_joins_as_a_new_one(site, port):
     """Bugs 30.100 and 30.101."""
-    def start_with(members):
+    def start_with(members, hosts):
         neap("init", "--dir", site.folder, "--port", port, "--data", "data", "--etcd",
-             ",".join(MACHINES[:members]), "--hosts", ",".join([MACHINES[0]] * 3),
-             "--workers", MACHINES[0])
+             ",".join(MACHINES[:members]), "--hosts", ",".join(hosts), "--workers", MACHINES[0])
         site.start()
-        wait_until(lambda: members_up(site.cluster) == members, 180)
+        wait_until(lambda: all_ready(site.cluster) and members_up(site.cluster) == members, 180)
 
     folder = site.folder / "machines" / MACHINES[0] / "data/etcd-0"
-    start_with(1)
+    start_with(1, [MACHINES[0]] * 3)
     site.stop("etcd-0")
     alone = shutil.copytree(folder, site.folder / "alone")
     site.start()
-    start_with(3)
-    wait_until(lambda: all_ready(site.cluster))
+    start_with(3, [MACHINES[0]] * 3 + [MACHINES[1]])
     site.cluster.create("acme")
     site.stop(*MEMBERS)
     shutil.rmtree(folder)
