@@ -304,9 +304,12 @@ class Model {
       const bool calls = member.folder.Members().at(asker) == members_[asker].folder.id;
       const bool tells = member.role == Role::kLeader ? calls || Chance(50) : Chance(reach_percent);
       if (term == 0 && tells) term = member.folder.term;
-      return {
-          State::kRuns,
-          {{.identity = {1, member.folder.id}, .term = term}, SeatsOf(member.folder.Members())}};
+      Standing standing{State::kRuns, {{.identity = {1, member.folder.id}, .term = term}}};
+      standing.folder.members = SeatsOf(member.folder.Members());
+      for (const os::EtcdSeat& seat : standing.folder.members) {
+        if (!served_.at(seat.id)) standing.unserved.push_back(seat.peer);
+      }
+      return standing;
     }
     term = member.folder.term;
     const bool starts = member.proposed_after || member.has_turn;

@@ -98,6 +98,11 @@ TEST(EtcdStartRule, EmptyMembersMayNotBeMembersYet) {
   EXPECT_EQ(with_two_empty(Waits(7), Runs(), Runs()), Turn::kStart);
   EXPECT_EQ(with_two_empty(Waits(7, three, four), Runs(four), Runs(four)), Turn::kStart);
   EXPECT_EQ(with_two_empty(Waits(7, three, four), Runs(three), Runs(four)), Turn::kFollow);
+  // The fourth may have been removed instead, unless it has yet to serve.
+  Standing admitted = Runs(four);
+  EXPECT_EQ(with_two_empty(Waits(7, three), admitted, admitted), Turn::kFollow);
+  admitted.unserved = {"3"};
+  EXPECT_EQ(with_two_empty(Waits(7, three), admitted, admitted), Turn::kStart);
 }
 
 TEST(EtcdStartRule, MembersWithoutThisEtcdsDataCountOnlyOnceAllAreHeard) {
@@ -171,8 +176,8 @@ INSTANTIATE_TEST_SUITE_P(Members, EtcdStartModel,
                          testing::Values(Case{3, 3, false, 5}, Case{4, 4, false, 25},
                                          Case{5, 5, false, 5}, Case{7, 7, false, 5},
                                          Case{3, 3, true, 15}, Case{5, 5, true, 15},
-                                         Case{1, 3, false, 50}, Case{1, 5, false, 500},
-                                         Case{3, 5, false, 1000}),
+                                         Case{1, 3, false, 50}, Case{1, 5, false, 350},
+                                         Case{3, 5, false, 600}),
                          [](const testing::TestParamInfo<Case>& one) {
                            return fmt::format("From{}To{}{}", one.param.first_members,
                                               one.param.members, one.param.moves ? "Moving" : "");

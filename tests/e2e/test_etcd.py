@@ -256,7 +256,8 @@ def test_four_of_five_start_though_the_longest_log_is_of_one_that_keeps_exiting(
 
 
 @pytest.mark.parametrize("cluster", [5], indirect=True)
-def test_a_member_learns_the_term_of_others_that_have_yet_to_have_a_quorum(cluster, serve, tmp_path):
+def test_a_member_learns_the_term_of_others_that_have_yet_to_have_a_quorum(
+        cluster, serve, tmp_path):
     """Bug 30.130. Those don't serve their client addresses, and the fifth member is down."""
     (tmp_path / "etcd").write_text(STILLBORN % shutil.which("etcd"))
     (tmp_path / "etcd").chmod(0o700)
@@ -612,6 +613,31 @@ def test_a_member_that_goes_back_to_when_it_was_alone_joins_as_a_new_one(site, p
     assert (folder / "removed-member").exists()
     wait_until(lambda: catalog_state(site.cluster) == "ok")
     site.cluster.run("db", "set", "acme", "--interval", "1h")
+
+
+def test_members_start_though_one_has_missed_the_admission_of_a_fourth(site, port, tmp_path):
+    init(site.folder, port)
+    (stand_in := tmp_path / "bin/etcd").parent.mkdir()
+    site.start()
+    wait_until(lambda: all_ready(site.cluster) and members_up(site.cluster) == 3)
+    folder = site.folder / "machines" / MACHINES[2] / "data/etcd-2"
+    site.stop("etcd-2")
+    before = shutil.copytree(folder, tmp_path / "before")
+    site.start()
+    neap("init", "--dir", site.folder, "--port", port, "--data", "data", "--hosts",
+         ",".join(MACHINES), "--workers", MACHINES[0], "--etcd",
+         ",".join([*MACHINES, "127.0.0.4", "127.0.0.5"]))
+    stand_in.write_text(STILLBORN % shutil.which("etcd"))
+    stand_in.chmod(0o700)
+    with serving(site.folder / "machines/127.0.0.4/etcd-3.toml",
+                 env=os.environ | {"PATH": str(stand_in.parent)}) as fourth:
+        wait_until(lambda: fourth.poll() is not None)
+    site.cluster.create("acme")
+    site.stop(*MEMBERS)
+    shutil.rmtree(folder)
+    before.rename(folder)
+    site.start()
+    wait_until(lambda: members_up(site.cluster) == 5, 180)
 
 
 @pytest.mark.parametrize("before, after", [(1, 3), (1, 5), (3, 5)])

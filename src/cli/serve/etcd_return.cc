@@ -190,7 +190,11 @@ class Returning {
     if (heard.term == 0 && runtime_.Now() < *heard.first_asked + kStepDownLimit)
       return {State::kSilent};
     const os::EtcdIdentity identity{roster.cluster, member != nullptr ? member->id : 0};
-    return {State::kRuns, {{.identity = identity, .term = heard.term}, roster.Seats()}};
+    Standing standing{State::kRuns, {{.identity = identity, .term = heard.term}, roster.Seats()}};
+    for (const os::EtcdRoster::Member& listed : roster.members) {
+      if (!listed.started()) standing.unserved.push_back(listed.peer);
+    }
+    return standing;
   }
 
   Task<> AskTerm(os::EtcdRoster::Member member, os::EtcdIdentity own, HeardTerm& heard) {

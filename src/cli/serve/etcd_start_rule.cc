@@ -62,22 +62,25 @@ Group FirstTo(const Standing& own, std::span<const Standing> members) {
   return first;
 }
 
-// Whether all of the others have applied an admission that it has only logged. If the newcomer is
-// heard to be behind them, whatever was committed since is on all but one of them.
+// Whether all of the others have applied one admission that it has not. If the newcomer is heard to
+// be behind them, whatever was committed since is on all but one of them.
 bool LagsByOneAdmission(const Standing& candidate, const Group& first,
                         std::span<const Standing> members) {
   const os::EtcdFolder& folder = candidate.folder;
-  if (folder.next_members.size() != folder.members.size() + 1) return false;
-  const auto behind = [&](const os::EtcdSeat& seat) {
-    const Standing& member = At(members, seat.peer);
-    return std::ranges::count(folder.members, seat) > 0 ||
-           (member.state != State::kSilent && std::ranges::count(first, &member) == 0);
-  };
-  const auto agrees = [&](const Standing* other) {
-    return other == &candidate ||
-           std::ranges::is_permutation(other->folder.members, folder.next_members);
-  };
-  return std::ranges::all_of(folder.next_members, behind) && std::ranges::all_of(first, agrees);
+  if (folder.members.size() == 1) return false;  // It needs no vote.
+  return std::ranges::all_of(first, [&](const Standing* other) {
+    if (other == &candidate) return true;
+    Seats added = other->folder.members;
+    std::erase_if(added, [&](auto& seat) { return std::ranges::count(folder.members, seat) > 0; });
+    if (added.size() != 1 || other->folder.members.size() != folder.members.size() + 1)
+      return false;
+    const Standing& newcomer = At(members, added.front().peer);
+    // Otherwise the others may be the ones that lag, by a removal.
+    const bool admission = std::ranges::count(folder.next_members, added.front()) > 0 ||
+                           std::ranges::count(other->unserved, newcomer.peer) > 0;
+    return admission && newcomer.state != State::kSilent &&
+           std::ranges::count(first, &newcomer) == 0;
+  });
 }
 
 // Whether none of them could be elected without all of the others.
@@ -86,10 +89,9 @@ bool NeedEachOther(const Group& first, std::span<const Standing> members) {
     // One that is joining does not stand until its log has come to its own admission.
     const os::EtcdFolder& folder = candidate->folder;
     const bool joins = !Lists(folder.members, *candidate);
-    const Seats& seats = joins || LagsByOneAdmission(*candidate, first, members)
-                             ? folder.next_members
-                             : folder.members;
-    return !Lists(seats, *candidate) || first.size() <= seats.size() / 2 + 1;
+    const Seats& seats = joins ? folder.next_members : folder.members;
+    const bool lags = !joins && LagsByOneAdmission(*candidate, first, members);
+    return !Lists(seats, *candidate) || first.size() <= (seats.size() + (lags ? 1 : 0)) / 2 + 1;
   });
 }
 

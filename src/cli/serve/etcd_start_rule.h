@@ -40,6 +40,7 @@ struct Standing {
   // Of one that runs, only its id, its members and a term that it has had since the asker stopped.
   // An id or a term that is not known is zero.
   os::EtcdFolder folder;
+  std::vector<Address> unserved;  // If it runs: those that it lists as yet to serve.
   Address peer;
   bool configured = true;  // The asker's config has this address.
   bool given_up = false;   // One that waits with no data says that it is to replace this one.
