@@ -397,6 +397,17 @@ class ExpiredPush : public Precedence {
   }
 };
 
+// Bug 31.3.
+TEST_F(ExpiredPush, AReaderWhoseEntryARewriteHasRemovedIsToldToTryAgain) {
+  Tenant& reader = Block({"XREAD", "BLOCK", "3000", "STREAMS", "k", "$"});
+  Push({"XADD", "k", "*", "f", std::string(5000, 'v')});
+  cluster_.Change(
+      [this](catalog::Database& record) { record.settings.purge_before = world_.WallTime(); });
+  world_.RunFor(300ms);
+  Resume();
+  EXPECT_THAT(reader.Receive(), testing::StartsWith("-TRYAGAIN"));
+}
+
 TEST_F(ExpiredPush, EachElementGoesToOneWaiterThoughAFlushHasDroppedIt) {
   cluster_.Change([](catalog::Database& record) {
     record.settings.retention = {engine::Retention{.default_ttl = 1h}};

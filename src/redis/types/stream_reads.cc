@@ -64,6 +64,15 @@ Task<Result<Ranks>> RanksAfter(Stream& stream, Shelf shelf, StreamId id, std::ui
   co_return Leading(ranks, Direction::kUp, count);
 }
 
+// A reader that has waited is given a stream that has expired, but a rewrite may have removed its
+// pages. That is no damage.
+Task<Result<>> CheckNotReaped(Call& call, std::string_view key, Error error) {
+  if (error.message != collections::Incomplete().value().message) co_return {};
+  NEAP_CO_LET(const Found alive, co_await call.Get(key));
+  if (alive) co_return {};
+  co_return Refusal("TRYAGAIN what was added expired before it could be read");
+}
+
 class Reading {
  public:
   Reading(Call& call, Request request) : call_(call), request_(request) {}
@@ -222,7 +231,10 @@ Task<Result<>> Read(Call& call) {
   }
   Reading reading(call, request);
   for (const std::size_t index : order) {
-    NEAP_CO_TRY(co_await reading.Read(index));
+    const Result<> read = co_await reading.Read(index);
+    if (!read && call.resumed)
+      NEAP_CO_TRY(co_await CheckNotReaped(call, request.keys[index], read.error()));
+    NEAP_CO_TRY(read);
     if (call.out_of_room) break;
     // As in Redis, one that has waited is served from one stream.
     if (!call.resumed || !reading.answered()) continue;
