@@ -32,9 +32,7 @@ ALSO = ["catalog::ClusterId", "collections::Stream::Group", "collections::Stream
         "collections::Stream::Summary", "engine::Kind", "archive::Drop", "archive::Mark",
         "archive::Snapshot", "transfer::Position"]
 # What a release had under another name. Each is still compared, field by field or by its value.
-RENAMED = {"::neap::admin::BackupIndex": "::neap::archive::Index",
-           "::neap::host::Image": "::neap::replication::Image",
-           "kBackup": "kFollower"}
+RENAMED: dict[str, str] = {}
 
 TOKENS = re.compile(r"""//[^\n]*|/\*.*?\*/|R"(\w*)\(.*?\)\1"|"(?:\\.|[^"\\\n])*"|"""
                     r"""(?<!\w)'(?:\\.|[^'\\\n])+'|^[ \t]*\#(?:\\\n|[^\n])*""", re.S | re.M)
