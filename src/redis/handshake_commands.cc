@@ -72,8 +72,11 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
     co_return false;
   }
   if (!tenant) {
-    // What the client has sent after this would go to the wrong database.
-    if (session.tenant && session.tenant->name() != parsed.database) session.quitting = true;
+    // What the client has sent after this would go to the wrong database or family.
+    if (session.tenant &&
+        (session.tenant->name() != parsed.database ||
+         parsed.family.value_or(session.profile.family) != session.profile.family))
+      session.quitting = true;
     session.reply().Error(NotDone(tenant.error()));
     co_return false;
   }

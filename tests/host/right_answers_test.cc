@@ -292,6 +292,18 @@ TEST_F(RightAnswers, SoIsOneThatCouldNeverFitInMemory) {
       ::testing::MatchesRegex("1, -ERR it needs more than this database's share.*, 2"));
 }
 
+// Bug 31.2.
+TEST_F(RightAnswers, WritesBehindAnAuthThatCouldNotBeCheckedDoNotGoToTheOldFamily) {
+  Tenant& client = Connect(3);
+  ASSERT_EQ(client.Do({"GET", "k"}), "(nil)");
+  world_.consensus().SetDown(true);
+  for (const std::size_t host : {0, 1, 2}) cluster_.machine(host).runtime().Pause();
+  world_.RunFor(10s);
+  client.Send({"AUTH", "acme/cluster/1", "secret"});
+  ASSERT_THAT(client.Receive(), StartsWith("-TRYAGAIN"));
+  EXPECT_EQ(client.Do({"PING"}), "(closed)");
+}
+
 TEST_F(RightAnswers, WritesBehindAnAuthThatCouldNotBeCheckedDoNotGoToTheOldDatabase) {
   world_.consensus().SetDown(true);
   EXPECT_THAT(Pipeline(client_, {{"AUTH", "other", "secret"}, {"SET", "k", "other's"}}),
