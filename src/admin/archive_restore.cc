@@ -169,7 +169,8 @@ Task<Result<Routes>> FindMoment(Cluster& cluster, const archive::Vault& vault, D
   std::optional<Instant> stored;
   if (!at && left_out.empty()) stored = co_await NewestStored(cluster, source);
   Result<Routes> routes = co_await FindRoutesKnowing(vault, source, at, stored);
-  if (!routes && routes.error().kind == ErrorKind::kNotFound && !left_out.empty())
+  if (!routes && routes.error().kind == ErrorKind::kNotFound && !left_out.empty() &&
+      !source.archiving.replaced_by)
     routes.error().message += fmt::format(". It is not archived, since {}", left_out);
   if (!routes || !at || !routes->short_of_it) co_return routes;
   // A database stays as it was dropped, if the archive got that far.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/restore_password.h"
+#include "admin/usage.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "catalog/password.h"
@@ -32,6 +33,15 @@ Task<Result<bool>> WasRewoundTo(Cluster& cluster, const Database& former, DbId h
     next = between ? between->archiving.replaced_by : std::nullopt;
   }
   co_return next.has_value();
+}
+
+Task<Result<bool>> AreOneTenant(Cluster& cluster, const Database& record, DbId other) {
+  NEAP_CO_LET(const DbId own,
+              co_await cluster.Persevere([&] { return TenantId(cluster, record); }));
+  if (own == record.id) co_return false;
+  NEAP_CO_LET(const DbId others,
+              co_await cluster.Persevere([&] { return TenantId(cluster, {.id = other}); }));
+  co_return own == others;
 }
 
 }  // namespace
@@ -69,6 +79,11 @@ Task<Result<Ownership>> Owns(Cluster& cluster, const Database& record, const Bac
     co_return rewound ? kYes : kNo;
   }
   if (!former && source && archive::MomentIn(*source, *owner)) co_return kYes;
+  // A rebuild has left no tombstone of a rewind under format 6, but the notes of usage outlast it.
+  if (!record.predecessors.empty() && (!former || former->dropped)) {
+    NEAP_CO_LET(const bool same, co_await AreOneTenant(cluster, record, *owner));
+    if (same) co_return kYes;
+  }
   // Versions up to 0.4 gave an heir an id like any other.
   if (source != Fingerprint(index)) co_return kNo;
   if (former) co_return former->dropped ? kYes : kNo;

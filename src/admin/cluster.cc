@@ -7,6 +7,7 @@
 #include "catalog/layout.h"
 #include "catalog/old_format.h"
 #include "catalog/partitions.h"
+#include "catalog/replacing.h"
 #include "control/lookout.h"
 
 namespace neap::admin {
@@ -111,7 +112,8 @@ Task<Result<catalog::Database>> Cluster::FindLatest(std::string name) {
         "there is no database named '{}'. This command takes a whole database, not a partition",
         name);
   }
-  Result<catalog::Database> found = co_await Persevere([&] { return catalog_.FindLatest(name); });
+  Result<catalog::Database> found =
+      co_await Persevere([&] { return ResolveOnceNamed(catalog_, name); });
   if (found || found.error().kind != ErrorKind::kNotFound) co_return found;
   co_return NoSuchDatabase(co_await SurveyFleet(*this), name);
 }

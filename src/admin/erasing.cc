@@ -250,6 +250,13 @@ Task<Result<>> DropReplacement(Cluster& cluster, const Database& dropped) {
   co_return {};
 }
 
+Task<Result<bool>> WasRewoundSince(Cluster& cluster, const Database& found) {
+  if (found.dropped || PartitionNumber(found) > 0) co_return false;
+  NEAP_CO_LET(const Database now,
+              co_await cluster.Persevere([&] { return cluster.catalog().Get(found.id); }));
+  co_return now.archiving.replaced_by.has_value();
+}
+
 Task<Result<>> FillElsewhere(Cluster& cluster, Purge& purge) {
   NEAP_CO_LET(purge.elsewhere, co_await LookElsewhere(cluster, purge.Records()));
   if (purge.began_in_import) purge.elsewhere.Add({.unknown = {std::string(purge::kKeptByImport)}});
@@ -338,7 +345,14 @@ Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait)
     NEAP_CO_LET(found, co_await Spread(cluster, found.front()));
   }
   const bool importing = found.front().live_import.has_value();
-  NEAP_CO_LET(std::vector<Purge> each, co_await PurgeEach(cluster, std::move(found), wait));
+  Result<std::vector<Purge>> purged = co_await PurgeEach(cluster, found, wait);
+  // That a rewind has erased the original says nothing of its heir.
+  const auto live = [](const Purge& one) { return !one.view.record.dropped; };
+  if (purged ? !std::ranges::all_of(*purged, live) : purged.error().kind == ErrorKind::kInvalid) {
+    NEAP_CO_LET(const bool rewound, co_await WasRewoundSince(cluster, found.front()));
+    if (rewound) co_return co_await PurgeDatabase(cluster, std::move(name), wait);
+  }
+  NEAP_CO_LET(std::vector<Purge> each, std::move(purged));
   Purge purge = std::move(each.front());
   purge.began_in_import = importing;
   for (Purge& other : std::span(each).subspan(1)) {
@@ -365,6 +379,9 @@ Task<Result<>> PurgeArchive(Cluster& cluster, Purge& purge) {
   NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) {
     return EraseFromArchive(cluster, all[i].id, targets[all[i].id]);
   }));
+  NEAP_CO_LET(const bool rewound, co_await WasRewoundSince(cluster, record));
+  if (rewound)
+    co_return Fail(ErrorKind::kInvalid, "'{}' was rewound meanwhile. Run this again", record.name);
   NEAP_CO_TRY(co_await EraseDroppedFromArchive(cluster, record.name));
   NEAP_CO_TRY(co_await FillElsewhere(cluster, purge));
   std::erase_if(purge.elsewhere.archived, [&](const purge::Archived& archived) {

@@ -9,7 +9,7 @@
 #include "admin/partitions.h"
 #include "admin/unread.h"
 #include "admin/whole_view.h"
-#include "catalog/replacing.h"
+#include "catalog/forerunners.h"
 #include "purge/holders.h"
 
 namespace neap::admin {
@@ -115,6 +115,16 @@ Task<> NoteAll(Cluster& cluster, std::span<DatabaseView> views) {
                          [&](std::size_t i) { return Note(cluster, views[i], proofs[&views[i]]); });
 }
 
+// Only these name the holders of one that has no tombstone.
+void TakeRecordsOfStrays(const Survey& survey, std::vector<Database>& replaced) {
+  for (Database& record : replaced) {
+    if (record.version > 0) continue;
+    const auto stray = std::ranges::find(survey.databases, record.id,
+                                         [](const DatabaseView& view) { return view.record.id; });
+    if (stray != survey.databases.end()) record = stray->record;
+  }
+}
+
 Task<Result<>> ListUnread(Cluster& cluster, purge::Kinship& folders) {
   NEAP_CO_LET(const catalog::Marks marks, co_await cluster.catalog().ReadMarks());
   NEAP_CO_LET(auto unread, co_await ReadUnread(cluster, marks));
@@ -172,7 +182,8 @@ Task<Survey> Prove(Cluster& cluster, Survey first) {
       second.databases.size(), kNotesAtOnce, [&](std::size_t i) -> Task<Result<>> {
         DatabaseView& view = second.databases[i];
         if (const auto found = earlier.find(view.record.id); found != earlier.end()) {
-          const Replaced replaced = co_await FindReplaced(cluster, view);
+          Replaced replaced = co_await FindReplaced(cluster, view);
+          if (replaced) TakeRecordsOfStrays(second, *replaced);
           Conclude(*found->second, view, replaced, folders, view.in_catalog);
         } else {
           view.why_unknown = "it appeared while the hosts were being asked";

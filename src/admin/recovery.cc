@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/lost_folders.h"
+#include "admin/lost_rewinds.h"
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "admin/strays.h"
@@ -116,7 +117,9 @@ class Rebuild {
                      "the file `directory` in its first data folder. Mend that and run this again, "
                      "or do without them with --accept-loss");
     }
-    const Strays strays(survey_);
+    const Strays strays(survey_, accept_loss_);
+    tombstones_ = LostTombstones(survey_, strays, TimeOf(survey_));
+    if (accept_loss_) PlanUnprovedRewinds(strays);
     for (const std::string& name : consent_.revive) {
       const auto named = [&](const DatabaseView& view) { return Covers(name, view.record); };
       if (std::ranges::none_of(survey_.databases, named)) co_return NoSuchDatabase(survey_, name);
@@ -152,9 +155,11 @@ class Rebuild {
     if (partial_) NEAP_CO_TRY(co_await SetReserved({kEveryName}, true));
     NEAP_CO_TRY(co_await PutBackDirectory());
     NEAP_CO_LET(displaced_, co_await FindDisplacedHosts(cluster_, survey_));
+    NEAP_CO_TRY(co_await PutBackTombstones());
     NEAP_CO_TRY(
         co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return cluster_.catalog().CheckLife(life_); }));
+    NEAP_CO_TRY(co_await ResumeRewinds(cluster_, survey_));
     NEAP_CO_TRY(co_await NoteLatecomers());
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
@@ -223,6 +228,19 @@ class Rebuild {
       ++node.version;
     } else {
       std::erase_if(survey_.hosts, [&](auto& host) { return host.node.name == node.name; });
+    }
+  }
+
+  void PlanUnprovedRewinds(const Strays& strays) {
+    const Strays cautious(survey_);
+    for (const DatabaseView& view : survey_.databases) {
+      const std::optional<catalog::NameClaim>& claim = view.record.archiving.claim;
+      if (!claim || !strays.HasWonItsClaim(view.record) || cautious.HasWonItsClaim(view.record))
+        continue;
+      losses_.push_back(fmt::format(
+          "{}: a rewind that was cut off at its switch counts as done, and any later writes that "
+          "only {} may have are erased",
+          claim->name, fmt::join(unheard_, ", ")));
     }
   }
 
@@ -309,6 +327,21 @@ class Rebuild {
     co_return co_await cluster_.Persevere([&] { return catalog.PutBack(recalled_.settings); });
   }
 
+  // Of those that no host has a record of.
+  Task<Result<>> PutBackTombstones() {
+    std::set<DbId> held;
+    for (const DatabaseView& view : survey_.databases) held.insert(view.record.id);
+    std::vector<const Database*> records;
+    for (const auto& [id, record] : tombstones_) {
+      if (!held.contains(id)) records.push_back(&record);
+    }
+    co_return co_await ForEach(records.size(), kAtOnce, [&](std::size_t i) -> Task<Result<>> {
+      NEAP_CO_TRY(co_await cluster_.Persevere(
+          [&] { return cluster_.catalog().Create(*records[i], life_); }));
+      co_return {};
+    });
+  }
+
   Task<Result<>> PutBack(Lost lost) {
     Database record = lost.view->record;
     // One that is revived must get past the notes of what it has missed.
@@ -319,6 +352,7 @@ class Rebuild {
     NoteLostFolders(record, *lost.view, displaced_, TimeOf(survey_));
     if (lost.kind != kWhole) Overrule(record, TimeOf(survey_));
     if (lost.kind == kDropped) {
+      if (tombstones_.contains(record.id)) TakeEndFrom(tombstones_.at(record.id), record);
       record.dropped = true;
       record.passwords.clear();
       record.live_import.reset();
@@ -389,6 +423,11 @@ class Rebuild {
       if (kept.contains(kEveryName)) rebuilt_.unheard = unheard_;
     }
     for (const Rebuilt::Frozen& frozen : rebuilt_.frozen) kept.insert(frozen.name);
+    // The copy of a rewind stands for the name that it has claimed too.
+    for (const DatabaseView& view : survey_.databases) {
+      const std::optional<catalog::NameClaim>& claim = view.record.archiving.claim;
+      if (claim && kept.contains(view.record.name)) kept.insert(claim->name);
+    }
 
     std::vector<std::string> added;
     std::vector<std::string> released;
@@ -422,6 +461,7 @@ class Rebuild {
   std::vector<NodeName> unheard_;
   bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
   std::vector<Lost> lost_;
+  std::map<DbId, Database> tombstones_;  // Of what rewinds have replaced.
   std::string life_;
   Displaced displaced_;
   std::vector<std::string> losses_;

@@ -6,8 +6,10 @@
 #include "admin/creating_partitions.h"
 #include "admin/erasing.h"
 #include "admin/inheritance.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "archive/window.h"
+#include "catalog/forerunners.h"
 #include "catalog/replacing.h"
 #include "control/partition_keeper.h"
 
@@ -146,6 +148,7 @@ class Rewinding {
     NEAP_CO_TRY(StillThere(first));
     // This leaves little to upload while writers wait.
     NEAP_CO_TRY(co_await ArchivePresent(cluster_, original_.id));
+    NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
@@ -204,21 +207,35 @@ class Rewinding {
     control::MarkDropped(dropped, cluster_.runtime().WallTime());
     dropped.archiving.state.off_since = std::max(present, first.created) + 1us;
     dropped.archiving.replaced_by = copy;
+    // The original's hosts forget it as soon as they hear of the drop, so the copy's must know
+    // first.
+    if (cluster_.runtime().format() >= Format::kV7) {
+      NEAP_CO_LET(Database claimant,
+                  co_await cluster_.catalog().Update(copy, [&](Database& record) {
+                    if (record.archiving.replaces)
+                      ClaimName(record, dropped, first.version, forerunners_);
+                    return check(record);
+                  }));
+      NEAP_CO_TRY(co_await AwaitStored(cluster_, std::move(claimant)));
+    }
     co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
   }
 
   Cluster& cluster_;
   archive::Vault vault_;
   Database original_;
-  std::vector<Database> bearers_;  // It, and those that it has replaced since the moment.
+  std::vector<Database> bearers_;      // It, and those that it has replaced since the moment.
+  std::vector<Database> forerunners_;  // All that it has replaced.
 };
 
 }  // namespace
 
 Task<Result<Rewound>> Rewind(Cluster& cluster, archive::OpenStore open_store, std::string name,
                              Instant to, AskOperator ask) {
+  const Result<Database> last =
+      co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
+  if (last && last->archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, *last);
   NEAP_CO_LET(Database original, co_await cluster.FindLatest(std::move(name)));
-  if (original.archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, original);
   NEAP_CO_TRY(StillThere(original));
   if (original.origin || original.live_import || original.archiving.replaces ||
       PartitionNumber(original) > 0) {

@@ -185,6 +185,22 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database
   co_return std::move(partitions.front());
 }
 
+// A rewind meanwhile leaves the change to be made to its heir. If it fails since the database was
+// dropped, `found` says so.
+Task<Result<catalog::Database>> ChangeOrHeir(Cluster& cluster, catalog::Database& found,
+                                             const DatabaseChange& change,
+                                             ReplicaCounter& counter) {
+  while (true) {
+    Result<catalog::Database> changed = co_await Change(cluster, found, change, counter);
+    if (changed) co_return changed;
+    Result<catalog::Database> now = co_await cluster.catalog().Get(found.id);
+    if (!now || !now->dropped) co_return changed;
+    if (now->archiving.replaced_by) now = co_await cluster.FindLatest(now->name);
+    NEAP_CO_LET(found, std::move(now));
+    if (found.dropped) co_return changed;
+  }
+}
+
 // The databases that a rebuild has left out, by name. `*` stands for those that nobody has told of.
 std::map<std::string, Error> LeftOut(const Survey& survey) {
   std::vector<std::string> names = FrozenOutOfSight(survey);
@@ -277,11 +293,11 @@ Result<> CheckChange(const DatabaseChange& change) {
 
 Task<Result<catalog::Database>> ChangeDatabase(Cluster& cluster, std::string name,
                                                DatabaseChange change) {
-  NEAP_CO_LET(const catalog::Database found, co_await cluster.Find(std::move(name)));
+  NEAP_CO_LET(catalog::Database found, co_await cluster.Find(std::move(name)));
   NEAP_CO_TRY(CheckChange(cluster, change));
   ReplicaCounter counter(cluster);
   if (change.replicas) co_await counter.ConsultHosts();
-  co_return co_await Change(cluster, found, change, counter);
+  co_return co_await ChangeOrHeir(cluster, found, change, counter);
 }
 
 Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange change) {
@@ -311,11 +327,10 @@ Task<Result<ChangedAll>> ChangeAllDatabases(Cluster& cluster, DatabaseChange cha
   NEAP_CO_TRY(
       co_await ForEach(records.size(), kChangesAtOnce, [&](std::size_t i) -> Task<Result<>> {
         const Result<catalog::Database> changed =
-            co_await Change(cluster, records[i], change, counter);
+            co_await ChangeOrHeir(cluster, records[i], change, counter);
         if (changed) {
           cluster.Report(fmt::format("changed {} of {}", ++all.changed, records.size()));
-        } else if (const auto now = co_await cluster.catalog().Get(records[i].id);
-                   !now || !now->dropped) {
+        } else if (!records[i].dropped) {
           all.failed.emplace(records[i].name, changed.error());
         }
         co_return {};

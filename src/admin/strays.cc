@@ -22,13 +22,38 @@ std::string MayBeLive(const std::string& name) {
 
 // A host that missed a drop remembers an earlier database of some name. Only a later one's record
 // proves that; a clock proves nothing.
-Strays::Strays(const Survey& survey) : survey_(survey), unheard_(UnheardHosts(survey)) {
+Strays::Strays(const Survey& survey, bool accept_loss)
+    : survey_(survey), unheard_(UnheardHosts(survey)) {
   const auto note = [this](const catalog::Database& record) {
     succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
     if (record.dropped && record.partitioning) succeeded_.insert(record.id);
+    if (record.archiving.replaces) return;
+    for (const catalog::Forerunner& one : record.archiving.forerunners) succeeded_.insert(one.id);
   };
   for (const DatabaseView& view : survey.databases) note(view.record);
   std::ranges::for_each(survey.erased, note);
+  for (const DatabaseView& view : survey.databases) {
+    if (!WasDecided(view, unheard_.empty() || accept_loss)) continue;
+    won_.insert(view.record.id);
+    for (const auto& one : view.record.archiving.forerunners) succeeded_.insert(one.id);
+  }
+}
+
+// The claim was stored while the original took no writes, and all that it had was archived. Only
+// the swap remained, and a claim whose swap fails is soon withdrawn. So if the original has gone
+// without a later record, that swap was made.
+bool Strays::WasDecided(const DatabaseView& copy, bool all_heard) const {
+  const catalog::Archiving& own = copy.record.archiving;
+  if (!own.claim || !own.replaces || copy.record.dropped) return false;
+  if (!copy.in_catalog && Judge(copy).kind <= kDisowned) return false;
+  const auto erased = std::ranges::find(survey_.erased, *own.replaces, &catalog::Database::id);
+  if (erased != survey_.erased.end()) return erased->archiving.replaced_by == copy.record.id;
+  const auto original = std::ranges::find(survey_.databases, *own.replaces,
+                                          [](const auto& view) { return view.record.id; });
+  if (original == survey_.databases.end()) return all_heard && !succeeded_.contains(*own.replaces);
+  if (original->record.dropped) return original->record.archiving.replaced_by == copy.record.id;
+  return all_heard && !original->in_catalog && original->record.version <= own.claim->version &&
+         Judge(*original).kind == kDisowned;
 }
 
 std::span<const DatabaseView> Strays::Named(const std::string& name) const {

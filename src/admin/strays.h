@@ -29,20 +29,27 @@ struct Verdict {
 // Judges the databases of one survey, which must outlive it.
 class Strays {
  public:
-  explicit Strays(const Survey& survey);
+  // With `accept_loss`, what only silent hosts may know does not keep a rewind undecided.
+  explicit Strays(const Survey& survey, bool accept_loss = false);
 
   [[nodiscard]] Verdict Judge(const DatabaseView& view) const;
   // Whether it is shown not to be a live database that a rebuild has yet to put back. If not, it is
   // frozen, and nothing may erase it.
   [[nodiscard]] bool SetAside(const DatabaseView& view) const;
   [[nodiscard]] std::span<const DatabaseView> Named(const std::string& name) const;
+  // Of the copy of a rewind that has yet to get its name, where the catalog has lost the original.
+  [[nodiscard]] bool HasWonItsClaim(const catalog::Database& copy) const {
+    return won_.contains(copy.id);
+  }
 
  private:
+  [[nodiscard]] bool WasDecided(const DatabaseView& copy, bool all_heard) const;
   [[nodiscard]] bool ParentAwaits(const catalog::Database& child) const;
 
   const Survey& survey_;
   std::vector<NodeName> unheard_;
   std::set<DbId> succeeded_;  // And first partitions that were dropped, and took the others along.
+  std::set<DbId> won_;
 };
 
 }  // namespace neap::admin

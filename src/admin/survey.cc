@@ -11,6 +11,7 @@
 #include "admin/unread.h"
 #include "catalog/machines.h"
 #include "catalog/partition_records.h"
+#include "catalog/replacing.h"
 #include "catalog/whereabouts.h"
 #include "purge/elsewhere.h"
 
@@ -133,14 +134,18 @@ Task<Result<>> ReadNewcomers(Cluster& cluster, Views& views) {
 }
 
 Task<Result<Partitions>> ReadComplete(catalog::Catalog& catalog, std::string name) {
-  NEAP_CO_LET(Database first, co_await catalog.Find(std::move(name)));
+  NEAP_CO_LET(Database first, co_await Resolve(catalog, std::move(name)));
+  if (first.dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
   NEAP_CO_LET(Partitions records, co_await ReadPartitions(catalog, std::move(first)));
   if (records.front().partitioning) NEAP_CO_TRY(CheckComplete(records));
   co_return records;
 }
 
 void File(Survey& survey, DatabaseView view) {
-  if (purge::Lingers(view.record)) {
+  // A host may have found a replica that the tombstone has yet to list.
+  const auto has_data = [](const auto& entry) { return entry.second.purged_through.has_value(); };
+  if (purge::Lingers(view.record) ||
+      (view.record.dropped && view.in_catalog && std::ranges::any_of(view.replicas, has_data))) {
     survey.databases.push_back(std::move(view));
   } else if (view.in_catalog) {
     survey.erased.push_back(std::move(view.record));

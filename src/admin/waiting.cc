@@ -112,6 +112,8 @@ Task<Result<>> CheckHeard(Cluster& cluster, const Database& changed, Database& l
 }  // namespace
 
 Result<> StillThere(const Database& record) {
+  if (record.archiving.replaced_by)
+    return Fail(ErrorKind::kNotFound, "'{}' was rewound meanwhile. Run this again", record.name);
   if (record.dropped) return Fail(ErrorKind::kNotFound, "'{}' has been dropped", record.name);
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "archive/newest.h"
 #include "base/units.h"
+#include "catalog/forerunners.h"
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
 #include "catalog/replacing.h"
@@ -196,7 +197,7 @@ Task<> Archivist::EndAbandonedStops() {
 // In case its command was cut off. A database can't serve once an in-sync replica has erased it.
 Task<Result<>> Archivist::FinishRewind(DbId original) {
   NEAP_CO_LET(catalog::Database first, co_await context_.catalog.Get(original));
-  if (!first.archiving.replaced_by) co_return {};
+  if (!first.archiving.replaced_by) co_return co_await WithdrawClaim(context_.catalog, first);
   NEAP_CO_LET(const auto partitions, co_await ReadPartitions(context_.catalog, std::move(first)));
   for (const catalog::Database& one : partitions) {
     const auto may_serve = [&](const NodeName& host) {

@@ -52,8 +52,30 @@ struct FormerArchive {
   bool operator==(const FormerArchive&) const = default;
 };
 
+// A database that a rewind has replaced: enough of its record to make that again.
+struct Forerunner {
+  DbId id{};
+  Instant created{};
+  ArchiveSwitch state;  // Off since the switch.
+  Instant erase_before{};
+  Instant purge_before{};
+  std::uint32_t partitions = 0;  // Zero for an ordinary database.
+
+  bool operator==(const Forerunner&) const = default;
+};
+
+// The hosts of a rewind's copy store this before the swap that drops the original.
+struct NameClaim {
+  std::string name;
+  std::uint64_t version = 0;  // Of the original's record. Only that one may be swapped.
+
+  bool operator==(const NameClaim&) const = default;
+};
+
 // One database's part in the archive.
 struct Archiving {
+  static constexpr std::size_t kFieldsInV6 = 5;
+
   ArchiveSwitch state;  // A drop turns it off too.
   // Moments that may have something that was deleted before this, by the database's time, are due.
   Instant erase_before{};
@@ -63,6 +85,12 @@ struct Archiving {
   // The rewinds that may be about to drop it, each by a random number. It takes no writes while
   // there is one.
   std::vector<std::uint64_t> stopped_by;
+
+  // Hosts forget a record once they have erased its database, so these three outlast the catalog
+  // where `replaced_by` does not. Only a first partition has them. See catalog/forerunners.h.
+  std::optional<NameClaim> claim;        // Until it has the name.
+  std::vector<Forerunner> forerunners;   // The latest first. With a claim, it has yet to be proved.
+  std::optional<Instant> first_created;  // Of the earliest, which may have left that list.
 
   bool operator==(const Archiving&) const = default;
 };

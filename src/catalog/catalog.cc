@@ -9,6 +9,7 @@
 #include "catalog/layout.h"
 #include "catalog/mirror.h"
 #include "catalog/record_writes.h"
+#include "catalog/replacing.h"
 
 namespace neap::catalog {
 namespace {
@@ -112,7 +113,7 @@ Task<Result<Database>> Catalog::Get(DbId id) {
 }
 
 Task<Result<Database>> Catalog::Find(std::string name) {
-  NEAP_CO_LET(Database record, co_await FindLatest(name));
+  NEAP_CO_LET(Database record, co_await ResolveOnceNamed(*this, name));
   if (record.dropped) co_return NoSuchName(name);
   co_return record;
 }

@@ -2,7 +2,6 @@
 
 #include "catalog/layout.h"
 #include "catalog/partition_records.h"
-#include "catalog/partitions.h"
 #include "catalog/record_writes.h"
 
 namespace neap::catalog {
@@ -42,6 +41,7 @@ Task<Result<Database>> Rename(Catalog& catalog, DbId id, std::size_t count, DbId
   next.name = number == 0 ? original.record.name : PartitionName(original.record.name, number);
   next.created = original.record.archiving.state.off_since.value_or(next.created);
   next.archiving.replaces.reset();
+  next.archiving.claim.reset();
   next.predecessors.clear();
   next.last_proved.reset();  // It did not cover the original's folders.
   ++next.version;
@@ -98,20 +98,6 @@ Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId
   co_return {};
 }
 
-Task<Result<std::vector<Database>>> ReadReplaced(Catalog& catalog, Database record) {
-  std::vector<Database> replaced;
-  while (PartitionNumber(record) == 0 && !record.predecessors.empty()) {
-    Result<Database> earlier = co_await catalog.Get(record.predecessors.front());
-    if (!earlier && earlier.error().kind == ErrorKind::kNotFound) break;
-    NEAP_CO_TRY(earlier);
-    if (earlier->archiving.replaced_by != record.id) break;
-    record = *std::move(earlier);
-    NEAP_CO_LET(const std::vector<Database> partitions, co_await ReadPartitions(catalog, record));
-    replaced.insert(replaced.end(), partitions.begin(), partitions.end());
-  }
-  co_return replaced;
-}
-
 // The first goes last, since a login finds the others through it.
 Task<Result<Database>> PassNameOn(Catalog& catalog, DbId original) {
   NEAP_CO_LET(const Database dropped, co_await catalog.Get(original));
@@ -125,6 +111,36 @@ Task<Result<Database>> PassNameOn(Catalog& catalog, DbId original) {
         co_return {};
       }));
   co_return co_await Rename(catalog, *copy, all.size(), original);
+}
+
+Task<Result<>> KeepNameForHeir(Catalog& catalog, Database original) {
+  Item absent{layout::NameKey(original.name), {}};
+  std::vector<Item> writes{{absent.key, layout::ToValue(original.id)}};
+  NEAP_CO_TRY(co_await catalog.consensus().Swap(std::move(absent), std::move(writes)));
+  co_return {};
+}
+
+Task<Result<Database>> Resolve(Catalog& catalog, std::string name) {
+  NEAP_CO_LET(Database bearer, co_await catalog.FindLatest(std::move(name)));
+  while (bearer.archiving.replaced_by) {
+    NEAP_CO_LET(Database heir, co_await catalog.Get(*bearer.archiving.replaced_by));
+    if (heir.dropped && heir.archiving.replaces) break;  // A drop has overtaken the rewind.
+    bearer = std::move(heir);
+  }
+  co_return bearer;
+}
+
+Task<Result<Database>> ResolveOnceNamed(Catalog& catalog, std::string name) {
+  NEAP_CO_LET(Database bearer, co_await Resolve(catalog, name));
+  if (bearer.name != name) co_return AwaitsItsName(name);
+  co_return bearer;
+}
+
+Failure AwaitsItsName(std::string_view name) {
+  return Fail(ErrorKind::kUnavailable,
+              "'{}' has just been rewound. Its copy gets the name once that has a primary, and a "
+              "host of the original has let go",
+              name);
 }
 
 }  // namespace neap::catalog

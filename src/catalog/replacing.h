@@ -5,6 +5,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "catalog/partitions.h"
 
 namespace neap::catalog {
 
@@ -24,8 +25,22 @@ Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId
 // able to serve. Any number of callers may do this at once.
 Task<Result<Database>> PassNameOn(Catalog& catalog, DbId original);
 
-// Each partition of the databases that this one has replaced, directly or not. A rebuilt catalog
-// may have forgotten them.
-Task<Result<std::vector<Database>>> ReadReplaced(Catalog& catalog, Database record);
+// After a rebuild, which puts tombstones back without their names. It does nothing to a name that
+// is taken.
+Task<Result<>> KeepNameForHeir(Catalog& catalog, Database original);
+
+// The database that a name stands for, even if that was dropped. From a rewind's deciding swap on,
+// that is the copy, which for a moment has yet to get the name.
+Task<Result<Database>> Resolve(Catalog& catalog, std::string name);
+// The same, but kUnavailable for that moment.
+Task<Result<Database>> ResolveOnceNamed(Catalog& catalog, std::string name);
+[[nodiscard]] Failure AwaitsItsName(std::string_view name);
+
+// Whether a partition was dropped in favour of a copy. Only the first names that, but all have had
+// their writes stopped.
+[[nodiscard]] inline bool WasReplaced(const Database& record) {
+  return record.dropped && (record.archiving.replaced_by ||
+                            (record.id != WholeId(record) && !record.archiving.stopped_by.empty()));
+}
 
 }  // namespace neap::catalog

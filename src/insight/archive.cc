@@ -5,6 +5,31 @@
 #include "catalog/partitions.h"
 
 namespace neap::insight {
+namespace {
+
+// It may be dropped only while the original is there.
+std::string RemedyForCopy(const admin::Survey& survey, const catalog::Database& copy) {
+  const std::optional<DbId> id = copy.archiving.replaces;
+  const auto erased = std::ranges::find(survey.erased, id, &catalog::Database::id);
+  const catalog::Database* original = erased == survey.erased.end() ? nullptr : &*erased;
+  for (const admin::DatabaseView& view : survey.databases) {
+    if (view.record.id == id && view.in_catalog) original = &view.record;
+  }
+  if (original == nullptr) {
+    return fmt::format(
+        "Keep it: the catalog lacks its original, so it may be the only copy. Run `neap catalog "
+        "rebuild` with every host up. If it stays, `neap db clone {} NAME` serves it again.",
+        copy.name);
+  }
+  if (original->archiving.replaced_by == copy.id) {
+    return fmt::format(
+        "Keep it: it is now '{0}'. If this lasts, run that `neap db rewind {0}` again.",
+        original->name);
+  }
+  return fmt::format("If none is running, run it again, or `neap db drop {}`.", copy.name);
+}
+
+}  // namespace
 
 archive::Lag ArchiveLag(const admin::Survey& survey) {
   archive::Lag all;
@@ -56,10 +81,9 @@ std::vector<Finding> CheckArchive(const admin::Survey& survey) {
   for (const admin::DatabaseView& view : survey.databases) {
     const catalog::Database& copy = view.record;
     if (copy.dropped || !copy.archiving.replaces || PartitionNumber(copy) > 0) continue;
-    findings.push_back(
-        {Severity::kWarning, "archive",
-         fmt::format("{} is the copy of a rewind that has not finished.", copy.name),
-         fmt::format("If none is running, run it again, or `neap db drop {}`.", copy.name)});
+    findings.push_back({Severity::kWarning, "archive",
+                        fmt::format("{} is the copy of a rewind that has not finished.", copy.name),
+                        RemedyForCopy(survey, copy)});
   }
   return findings;
 }

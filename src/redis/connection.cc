@@ -360,6 +360,11 @@ void Connection::CutOff() {
 }
 
 void Connection::Flush() {
+  // After a rewind its client must connect again, which many do only if they get no error.
+  if (session_.tenant && session_.tenant->dropped() && session_.tenant->revoked()) [[unlikely]] {
+    abandoned_ = session_.quitting = true;
+    return;
+  }
   std::string& out = session_.out.text();
   if (std::string& messages = session_.subscriptions.messages; !messages.empty()) {
     out.append(std::exchange(messages, {}));

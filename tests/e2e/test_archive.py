@@ -163,6 +163,22 @@ def test_a_rewind_goes_between_two_writes_from_before_a_kill_and_is_undone(clust
     assert cluster.redis("acme", survivor).keys() == [b"later"]
 
 
+def test_a_rewound_database_is_the_same_one_in_receipts_and_purges(cluster, tmp_path):
+    """Bugs 30.153 and 30.158."""
+    def heading(receipt, *command):
+        cluster.run("db", *command, "acme", "--receipt", tmp_path / receipt)
+        lines = (tmp_path / receipt).read_text().splitlines()
+        return next(line for line in lines if line.startswith("Database:"))
+
+    cluster.create("acme")
+    cluster.run("archive", "set", "--to", tmp_path / "archive", "--key-file", tmp_path / "key")
+    before = heading("before", "purge")
+    cluster.run("db", "rewind", "acme", "--to", archived(cluster, "acme", time.time()), "--yes")
+    assert heading("after", "purge") == before
+    assert [row["name"] for row in cluster.json("purges")] == ["acme"]
+    assert heading("last", "drop", "--yes") == before
+
+
 def test_a_restore_that_was_cut_off_is_finished_after_a_later_snapshot(cluster, tmp_path):
     """Bug 15.100. The repeat says the same if the first run had already finished."""
     tenant = cluster.create("acme", "--compression", "none")

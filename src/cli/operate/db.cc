@@ -254,12 +254,13 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
   if (!purge.elsewhere.empty()) text += "That data may still lie elsewhere:\n";
   for (const std::string& clause : purge.elsewhere.Clauses()) text += "  " + clause + "\n";
   text += purge.elsewhere.OperatorsWord();
+  Result<> signing = co_await WritePurgeReceipt(cluster, options, options.receipt, purge);
   co_return Outcome{WithPurged({{"name", options.name},
                                 {"requested", TimeJson(purge.requested)},
                                 {"done", purge.done()},
                                 {"elsewhere", ElsewhereJson(purge.elsewhere)}},
                                purge.Whole()),
-                    std::move(text), WritePurgeReceipt(options, options.receipt, purge)};
+                    std::move(text), std::move(signing)};
 }
 
 struct DropOptions : NamedOptions {
@@ -330,10 +331,12 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
   if (!elsewhere.empty()) text += "Its data may still lie elsewhere:\n";
   for (const std::string& clause : elsewhere.Clauses()) text += "  " + clause + "\n";
   text += elsewhere.OperatorsWord();
+  Result<> signing =
+      co_await WriteDropReceipt(cluster, options, options.receipt, records, views, elsewhere);
   co_return Outcome{
       {{"name", options.name}, {"still_held_by", left}, {"elsewhere", ElsewhereJson(elsewhere)}},
       text,
-      WriteDropReceipt(options, options.receipt, records, views, elsewhere)};
+      std::move(signing)};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {

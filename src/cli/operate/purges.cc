@@ -188,10 +188,19 @@ Outcome PurgesOf(const admin::Survey& survey, const purge::Kinship& kinship,
   for (const catalog::Database& record : survey.erased) {
     if (kinship.IsArchived(record.id)) views.emplace_back(record, true, survey.taken);
   }
+  std::set<DbId> replaced;
+  for (const catalog::Database& record : admin::AllRecords(survey)) {
+    if (record.archiving.replaced_by) replaced.insert(record.id);
+  }
   const admin::Strays strays(survey);
   std::vector<Row> rows;
   for (const admin::WholeView& database : Wholes(views)) {
     Row row = RowOf(database, kinship, strays, survey.catalog.has_value());
+    // The row of its heir names what is left of it.
+    if (replaced.contains(WholeId(row.view->record))) {
+      if (!row.MayBeLate()) continue;
+      row.state = "replaced";
+    }
     if (!options.only_late || row.MayBeLate()) rows.push_back(std::move(row));
   }
   // The latest come first, and then those that may be late.

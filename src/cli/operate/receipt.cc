@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "admin/usage.h"
+#include "catalog/forerunners.h"
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "os/files.h"
@@ -43,19 +45,27 @@ std::string Listed(const std::vector<std::string>& lines) {
   return lines.empty() ? "  none\n" : fmt::format("  {}\n", fmt::join(lines, "\n  "));
 }
 
-Result<> Write(const OperatingOptions& options, const std::string& file, const Receipt& receipt) {
+Task<Result<>> Write(admin::Cluster& cluster, const OperatingOptions& options,
+                     const std::string& file, const Receipt& receipt) {
   const catalog::Database& record = receipt.view.record;
+  // A rewind changes neither.
+  Result<DbId> id = WholeId(record);
+  if (PartitionNumber(record) == 0)
+    id = co_await cluster.Persevere([&] { return admin::TenantId(cluster, record); });
+  NEAP_CO_TRY(id);
+  NEAP_CO_LET(const Instant created,
+              co_await cluster.Persevere([&] { return FirstCreated(cluster.catalog(), record); }));
   const std::string text = fmt::format(
       "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
       "Copies known to the cluster that this did not reach, which may still hold that data:\n{}{}"
       "The cluster knows only of the backups that its own commands made or restored.\n{}\n{}",
-      kTitle, catalog::WholeName(record.name), static_cast<std::uint64_t>(WholeId(record)),
-      FormatTime(record.created), FormatTime(receipt.view.asked), receipt.claim,
-      Listed(receipt.hosts), Listed(receipt.unreached), receipt.operators_word,
+      kTitle, catalog::WholeName(record.name), static_cast<std::uint64_t>(*id), FormatTime(created),
+      FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
+      Listed(receipt.unreached), receipt.operators_word,
       receipt.view.on_one_machine ? kOneClock : "", kNotCovered);
-  NEAP_LET(const ClusterFile cluster, ReadClusterFile(options.cluster_file));
-  NEAP_LET(const std::string message, os::SignText(cluster.access.credentials, text));
-  return os::WritePrivateFile(fs::absolute(file), message);
+  NEAP_CO_LET(const ClusterFile signer, ReadClusterFile(options.cluster_file));
+  NEAP_CO_LET(const std::string message, os::SignText(signer.access.credentials, text));
+  co_return os::WritePrivateFile(fs::absolute(file), message);
 }
 
 // For one partition.
@@ -114,11 +124,11 @@ Result<> CheckCanWrite(const ReceiptFile& file) {
   return os::Refused("write", *file);
 }
 
-Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                           const admin::Purge& purge) {
-  if (!file) return {};
+Task<Result<>> WritePurgeReceipt(admin::Cluster& cluster, const OperatingOptions& options,
+                                 const ReceiptFile& file, const admin::Purge& purge) {
+  if (!file) co_return {};
   if (!purge.done()) {
-    return Fail(ErrorKind::kUnavailable, "the purge can't be confirmed, so there is no receipt");
+    co_return Fail(ErrorKind::kUnavailable, "the purge can't be confirmed, so there is no receipt");
   }
   Receipt receipt{purge.view,
                   fmt::format("Whatever was deleted, overwritten or expired in it before {} has "
@@ -130,14 +140,14 @@ Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& f
   for (const catalog::Database& record : purge.Records()) {
     for (const catalog::Holder& holder : record.holders) AddOnce(receipt.hosts, holder.host);
   }
-  return Write(options, *file, receipt);
+  co_return co_await Write(cluster, options, *file, receipt);
 }
 
-Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                          const admin::Partitions& before,
-                          std::span<const admin::DatabaseView> after,
-                          const purge::Elsewhere& elsewhere) {
-  if (!file) return {};
+Task<Result<>> WriteDropReceipt(admin::Cluster& cluster, const OperatingOptions& options,
+                                const ReceiptFile& file, const admin::Partitions& before,
+                                std::span<const admin::DatabaseView> after,
+                                const purge::Elsewhere& elsewhere) {
+  if (!file) co_return {};
   Receipt receipt{after.front(),
                   "It has been dropped, and no host of the cluster holds any of it, but as listed "
                   "at the end. These have just erased it:",
@@ -152,7 +162,7 @@ Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& fi
   std::erase_if(receipt.hosts, [&](const NodeName& host) {
     return std::ranges::any_of(after, [&](const auto& view) { return Holds(view.record, host); });
   });
-  return Write(options, *file, receipt);
+  co_return co_await Write(cluster, options, *file, receipt);
 }
 
 void AddReceiptCommands(CLI::App& neap) {

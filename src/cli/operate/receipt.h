@@ -16,12 +16,12 @@ CLI::Option* AddReceiptFlag(CLI::App& command, ReceiptFile& file);
 // Before anything is erased.
 Result<> CheckCanWrite(const ReceiptFile& file);
 
-Result<> WritePurgeReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                           const admin::Purge& purge);
+Task<Result<>> WritePurgeReceipt(admin::Cluster& cluster, const OperatingOptions& options,
+                                 const ReceiptFile& file, const admin::Purge& purge);
 // `before` is the record as it was before the drop.
-Result<> WriteDropReceipt(const OperatingOptions& options, const ReceiptFile& file,
-                          const admin::Partitions& before,
-                          std::span<const admin::DatabaseView> after,
-                          const purge::Elsewhere& elsewhere);
+Task<Result<>> WriteDropReceipt(admin::Cluster& cluster, const OperatingOptions& options,
+                                const ReceiptFile& file, const admin::Partitions& before,
+                                std::span<const admin::DatabaseView> after,
+                                const purge::Elsewhere& elsewhere);
 
 }  // namespace neap::cli

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "catalog/forerunners.h"
+#include "catalog/replacing.h"
 #include "control/messages.h"
 #include "host/api.h"
 #include "host/finding/hedges.h"
+#include "io/patience.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -33,6 +36,11 @@ Failure NobodyKnows() {
               "the catalog is out of reach or was lost, and no other host gave the name");
 }
 
+// It leads to what a rewind has replaced, or to the copy that has yet to get the name.
+bool AwaitsHeir(const Result<std::shared_ptr<Route>>& route, const std::string& name) {
+  return route && ((*route)->record.dropped || (*route)->record.name != name);
+}
+
 }  // namespace
 
 bool Route::Learn(const catalog::Database& heard) {
@@ -54,10 +62,24 @@ Effort Locator::FirstEffort(const std::string& name) const {
 
 Task<Result<std::shared_ptr<Route>>> Locator::Find(std::string name, Effort effort) {
   if (effort == Effort::kMember) {
-    if (const auto record = co_await AskMember(name)) co_return Remember(*record);
+    if (const auto record = co_await AskMember(name)) {
+      Result<std::shared_ptr<Route>> route = Remember(*record);
+      if (!AwaitsHeir(route, name)) co_return route;
+    }
   }
   co_return co_await (effort == Effort::kNamesake ? FindNamesake(std::move(name))
-                                                  : Look(std::move(name)));
+                                                  : LookPastRewind(std::move(name)));
+}
+
+// Many clients give up on any error from a login, and the name passes on within a second or two.
+Task<Result<std::shared_ptr<Route>>> Locator::LookPastRewind(std::string name) {
+  io::Patience patience(context_.runtime, 50ms, kLookupPause);
+  const Uptime deadline = context_.runtime.Now() + replication::kRequestLimit;
+  for (; context_.runtime.Now() < deadline; co_await patience.Pause()) {
+    Result<std::shared_ptr<Route>> route = co_await Look(name);
+    if (!AwaitsHeir(route, name)) co_return route;
+  }
+  co_return catalog::AwaitsItsName(name);
 }
 
 // The primary that this host last knew of, over the link that forwarding will use. Even a follower
@@ -85,11 +107,15 @@ Result<std::shared_ptr<Route>> Locator::Remember(const catalog::Database& record
                                                  bool from_catalog) {
   if (routes_.size() >= kMostRoutes) routes_.clear();
   std::shared_ptr<Route>& route = routes_[record.name];
+  if (route && HasReplaced(record, route->record.id)) route->shut = true;
   if (!route || route->record.id != record.id) route = std::make_shared<Route>(Route{record});
   route->Learn(record);
   route->looked_up = context_.runtime.Now();
   route->from_catalog = from_catalog;
-  if (route->record.dropped) return Fail(ErrorKind::kNotFound, "it was dropped");
+  // Only the catalog can tell that a rewind's copy was dropped too.
+  if (route->record.dropped &&
+      (!route->record.archiving.replaced_by || (from_catalog && record.dropped)))
+    return Fail(ErrorKind::kNotFound, "it was dropped");
   return route;
 }
 
@@ -161,7 +187,7 @@ Task<Result<catalog::Database>> Locator::AskCatalog(std::string name,
   NoteAsked();
   if (routes_.contains(name)) relay_.NoteFruitless();
   absence_.Prepare();
-  Result<catalog::Database> record = co_await NoteIfLate(catalog_.FindLatest(name));
+  Result<catalog::Database> record = co_await NoteIfLate(Resolve(catalog_, name));
   if (!record) {
     if (record.error().kind != ErrorKind::kNotFound) co_return record;
     relay_.NoteFruitless();
@@ -316,6 +342,7 @@ Task<> Locator::Seek(std::shared_ptr<Route> route) {
     // Its name has gone to another. That ends its connections here, and erases nothing.
     if (replicas_.Find(known.id) != nullptr && found) superseded_.insert(known.id);
     route->record.dropped = true;
+    route->shut = HasReplaced(*namesake, known.id);
     const auto listed = routes_.find(known.name);
     if (listed != routes_.end() && listed->second == route) routes_.erase(listed);
   }

@@ -26,7 +26,8 @@ struct Route {
   bool from_catalog = false;        // When it was last looked up.
   bool used = false;                // Someone has given its password here.
   bool sought = false;              // The hosts are being asked for it, or were a moment ago.
-  bool shut = false;                // It was dropped, and its connections have had time to hear so.
+  // A rewind has replaced it. Or it was dropped, and its connections have had time to hear so.
+  bool shut = false;
 };
 
 // How hard to look for a name.
@@ -67,6 +68,7 @@ class Locator {
   // This host's replica, unless its name is known to have gone to another database.
   [[nodiscard]] const replication::Replica* Own(const std::string& name) const;
   Task<Result<catalog::Database>> AskMember(std::string name);
+  Task<Result<std::shared_ptr<Route>>> LookPastRewind(std::string name);
   Task<Result<std::shared_ptr<Route>>> Look(std::string name);
   Task<Result<std::shared_ptr<Route>>> FindNamesake(std::string name);
   Task<Result<catalog::Database>> Reread(std::shared_ptr<Route> route);

@@ -1,6 +1,7 @@
 #include "host/routing/partition_routes.h"
 
 #include "catalog/partitions.h"
+#include "catalog/replacing.h"
 
 namespace neap::host {
 namespace {
@@ -68,6 +69,7 @@ Task<Result<redis::Leader>> PartitionRoutes::FindLeader(redis::PartitionIndex pa
   co_await CheckPrimary(known, route);
   if (const replication::Replica* const own = replicas_.Find(route->record.id))
     route->Learn(own->record());
+  if (WasReplaced(route->record)) first_->shut = true;
   if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
   const catalog::Node* node = context_.directory.Find(route->record.config.primary);
   const catalog::Node* const self = context_.directory.Find(context_.self);

@@ -4,6 +4,7 @@
 
 #include "base/rare.h"
 #include "catalog/partitions.h"
+#include "catalog/replacing.h"
 #include "engine/demand.h"
 #include "host/api.h"
 #include "host/finding/hedges.h"
@@ -189,7 +190,7 @@ class Router::Tenant final : public redis::Tenant {
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
-  [[nodiscard]] bool dropped() const override { return route_->record.dropped; }
+  [[nodiscard]] bool dropped() const override { return route_->record.dropped || route_->shut; }
   Task<Result<>> Refresh() override { return router_.Refresh(*this); }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out, redis::Caller* caller) override {
     return router_.Run(*way_, batch, out, caller);
@@ -226,7 +227,10 @@ class Router::Tenant final : public redis::Tenant {
     }
     if (dropped()) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (batch.login != redis::Login{}) batch.login = login_for_others_;
-    co_return co_await router_.Run(*others[partition], batch, out, caller);
+    const Route& other = *others[partition]->route;
+    Result<> ran = co_await router_.Run(*others[partition], batch, out, caller);
+    if (!ran && WasReplaced(other.record)) route_->shut = true;
+    co_return ran;
   }
 
   Router& router_;
@@ -305,6 +309,8 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
   // The password may have been set a moment ago, or the name may have gone to another database.
   const auto admit = [&](std::shared_ptr<Route> route) -> Task<std::unique_ptr<redis::Tenant>> {
     const catalog::Database& record = route->record;
+    // No change of the database's password reaches the copy of a rewind.
+    if (record.archiving.replaces) co_return nullptr;
     const Instant now = co_await logins_.TimeFor(record);
     const auto given = co_await passwords_.Accepts(record.passwords, password, now);
     if (!given) co_return nullptr;
@@ -321,6 +327,7 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
       last = *route;
       if (auto tenant = co_await admit(last)) co_return tenant;
     }
+    if (route && WasReplaced(last->record)) co_return catalog::AwaitsItsName(database);
     if (effort == Effort::kNamesake) break;
     if (final && effort == Effort::kUsual) co_return wrong;
   }
@@ -330,6 +337,7 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
         ErrorKind::kUnavailable,
         "the password is wrong or new, and neither the catalog nor the primary can be reached");
   }
+  if (WasReplaced(last->record)) co_return catalog::AwaitsItsName(database);
   if (last->record.dropped) co_return wrong;
   if (auto tenant = co_await admit(last)) co_return tenant;
   co_return wrong;

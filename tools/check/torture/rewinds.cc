@@ -30,6 +30,10 @@ std::string Key(std::size_t number) {
   return std::to_string(key);
 }
 
+bool SaysThatItIsGone(std::string_view reply) {
+  return reply.starts_with("WRONGPASS") || reply.starts_with("ERR the database was dropped");
+}
+
 // Whether it is starting, or has a failed folder for which it will be restarted.
 bool IsBeingTended(const Node* node) {
   if (node->destroyed || node->folders < 2) return false;
@@ -78,7 +82,12 @@ Task<> Rewinds::Write() {
     const std::size_t number = steps_.size();
     steps_.push_back({cluster_.world().WallTime()});
     std::vector<std::string> append{"APPEND", Key(number % kKeys), fmt::format("{} ", number)};
-    const bool done = (co_await Send(kName, std::move(append))).has_value();
+    const Result<std::string> sent = co_await Send(kName, std::move(append));
+    const bool done = sent.has_value();
+    // Under format 6, the loss of the catalog at a switch loses the name.
+    if (!done && cluster_.catalog_losses == 0 && SaysThatItIsGone(sent.error().message))
+      Note(Fail(ErrorKind::kDamaged, "a rewound database is said to be gone\n{}",
+                sent.error().message));
     if (done) steps_[number].acknowledged = cluster_.world().WallTime();
     co_await io::Sleep(runtime_, done ? runtime_.random().Between(0s, 100ms) : kPause);
   }
