@@ -207,18 +207,27 @@ class Rewinding {
     control::MarkDropped(dropped, cluster_.runtime().WallTime());
     dropped.archiving.state.off_since = std::max(present, first.created) + 1us;
     dropped.archiving.replaced_by = copy;
-    // The original's hosts forget it as soon as they hear of the drop, so the copy's must know
-    // first.
-    if (cluster_.runtime().format() >= Format::kV7) {
-      NEAP_CO_LET(Database claimant,
-                  co_await cluster_.catalog().Update(copy, [&](Database& record) {
-                    if (record.archiving.replaces)
-                      ClaimName(record, dropped, first.version, forerunners_);
-                    return check(record);
-                  }));
-      NEAP_CO_TRY(co_await AwaitStored(cluster_, std::move(claimant)));
-    }
-    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    const bool claims = cluster_.runtime().format() >= Format::kV7;
+    if (claims) NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy,
+                                 [&](const Database& replacement) -> Result<> {
+                                   NEAP_TRY(check(replacement));
+                                   if (!claims || replacement.archiving.claim ==
+                                                      catalog::NameClaim{first.name, first.version})
+                                     return {};
+                                   return NotYet("the record of {} has just changed", first.name);
+                                 });
+  }
+
+  // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.
+  Task<Result<>> StoreClaim(DbId copy, const Database& dropped,
+                            std::function<Result<>(const Database&)> check) {
+    const auto claim = [&](Database& record) {
+      ClaimName(record, dropped, forerunners_);
+      return check(record);
+    };
+    NEAP_CO_LET(Database claimant, co_await cluster_.catalog().Update(copy, claim));
+    co_return co_await AwaitStored(cluster_, std::move(claimant));
   }
 
   Cluster& cluster_;

@@ -71,10 +71,10 @@ Task<Result<Instant>> FirstCreated(Catalog& catalog, Database record) {
   co_return earlier.empty() ? record.created : earlier.back().created;
 }
 
-void ClaimName(Database& copy, const Database& dropped, std::uint64_t version,
-               std::span<const Database> earlier) {
+void ClaimName(Database& copy, const Database& dropped, std::span<const Database> earlier) {
   Archiving& own = copy.archiving;
-  own.claim = {dropped.name, version};
+  if (!own.replaces || (own.claim && own.claim->version >= dropped.version)) return;
+  own.claim = {dropped.name, dropped.version};
   own.forerunners = {Summarize(dropped)};
   for (const Database& one : earlier | std::views::take(kMostForerunners - 1))
     own.forerunners.push_back(Summarize(one));

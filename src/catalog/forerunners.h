@@ -26,10 +26,9 @@ Task<Result<std::vector<Database>>> ReadForerunners(Catalog& catalog, Database r
 // When the tenant's database was created, before any rewind.
 Task<Result<Instant>> FirstCreated(Catalog& catalog, Database record);
 
-// `dropped` is what the original's record of that `version` is about to become, and `earlier` are
-// its own forerunners.
-void ClaimName(Database& copy, const Database& dropped, std::uint64_t version,
-               std::span<const Database> earlier);
+// `dropped` is what the original's record is about to become, still with its present version, and
+// `earlier` are its own forerunners. It yields to another run of the rewind that has got further.
+void ClaimName(Database& copy, const Database& dropped, std::span<const Database> earlier);
 // Takes back a claim to its name that can no longer succeed, lest a rebuild honour it.
 Task<Result<>> WithdrawClaim(Catalog& catalog, Database original);
 

@@ -21,13 +21,12 @@ using testing::Not;
 constexpr const char* kCopy = "rewind-0000000000000001";
 constexpr const char* kSecret = "a value that must be erased";
 
-// The parameter is the number of partitions.
-struct Replaced : testing::TestWithParam<std::uint32_t>, Rig {
-  Replaced() {
+struct Scene : Rig {
+  explicit Scene(std::uint32_t partitions) {
     NEAP_CHECK(TurnOn());
     Must(admin::SetArchive(admin(), {.keep = 1h}));
     Must(admin::ChangeDatabase(admin(), "acme", {{.compression = Compression::kNone}}));
-    if (GetParam() > 1) Must(admin::ChangePartitions(admin(), "acme", {.count = GetParam()}));
+    if (partitions > 1) Must(admin::ChangePartitions(admin(), "acme", {.count = partitions}));
     first = FillAndArchive("first");
     Fill(3, kKeys, "second");
   }
@@ -58,6 +57,22 @@ struct Replaced : testing::TestWithParam<std::uint32_t>, Rig {
     }
     return names;
   }
+  std::size_t HolderOf(std::string_view key) {
+    NodeName name;
+    for (const Database& one : Must(admin::FindPartitions(admin(), "acme"))) {
+      if (one.settings.first_slots.value_or(SlotSet::All()).Contains(SlotOf(key)))
+        name = one.wanted.back();
+    }
+    return std::stoul(name.substr(name.find('-') + 1));
+  }
+  bool AnyHostHasTheClaim() {
+    for (std::size_t host = 0; host < kHosts; ++host) {
+      for (const auto& [id, replica] : replicas(host).all()) {
+        if (replica->record().archiving.claim) return true;
+      }
+    }
+    return false;
+  }
   // Leaves the record as a rewind under format 6 does.
   void ForgetForerunners() {
     Must(admin().Update(Find("acme").id, [](Database& record) {
@@ -72,11 +87,12 @@ struct Replaced : testing::TestWithParam<std::uint32_t>, Rig {
     for (const insight::Finding& finding : insight::CheckArchive(survey))
       EXPECT_THAT(finding.remedy, Not(HasSubstr("db drop")));
   }
-  // Host 2 misses the rewind and the rebuild, and comes back with the original.
+  // A host misses the rewind and the rebuild, and comes back with the original.
   void ExpectNoProofBesideTheOriginal(bool listed) {
     ASSERT_EQ(Do(3, {"SET", "secret", kSecret}), "OK");
     const Instant moment = FillAndArchive("third");
-    machine(2).LosePower();
+    const std::size_t away = HolderOf("secret");
+    machine(away).LosePower();
     world().RunFor(5s);
     Must(To(moment));
     if (!listed) ForgetForerunners();
@@ -84,11 +100,11 @@ struct Replaced : testing::TestWithParam<std::uint32_t>, Rig {
     LoseTheCatalog();
     Rebuild(/*accept_loss=*/true);
     world().RunFor(5s);
-    ASSERT_EQ(Do(3, {"DEL", "secret"}), "1");
+    ASSERT_EQ(Do((away + 1) % kHosts, {"DEL", "secret"}), "1");
     deleted = world().WallTime();
     world().RunFor(2 * kPurgeBound);
     ASSERT_THAT(Search(kSecret), Not(IsEmpty()));
-    Restart(2);
+    Restart(away);
     for (int i = 0; i < 100; ++i, world().RunFor(i < 50 ? 10ms : 500ms)) {
       Instant claim = Show("acme").PurgedThrough();
       for (const auto& view :
@@ -112,6 +128,10 @@ struct Replaced : testing::TestWithParam<std::uint32_t>, Rig {
 
   Instant first;
   Instant deleted;
+};
+
+struct Replaced : testing::TestWithParam<std::uint32_t>, Scene {
+  Replaced() : Scene(GetParam()) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(Partitions, Replaced, testing::Values(1, 3),
@@ -159,29 +179,33 @@ TEST_P(Replaced, PassesItsNameOnThoughTheCatalogIsLostAtTheSwitch) {
   ExpectFilled(3, kKeys, "second");
 }
 
-// The hosts that hear of the drop are few, or none.
-TEST_P(Replaced, KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard) {
-  desk().Spawn([](auto task) -> Task<> { std::ignore = co_await task; }(To(first)));
-  ASSERT_TRUE(world().RunUntil([&] { return Record().dropped; }));
-  desk().LosePower();
-  LoseTheCatalog();
-  Rebuild();
-  world().RunFor(30s);
-  const bool undecided = Find("acme").id == kDb;
-  ExpectFilled(3, kKeys, undecided ? "second" : "first");
-  Fill(3, kKeys, "third");
-  if (undecided) EXPECT_FALSE(Find(kCopy).archiving.claim);
+// Of the three hosts of its first partition, each may or may not hear of the drop.
+TEST(ReplacedAtALoss, KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard) {
+  std::set<bool> outcomes;
+  for (unsigned deaf = 0; deaf < 16; ++deaf) {
+    SCOPED_TRACE(deaf);
+    Scene scene(deaf < 8 ? 1 : 3);
+    scene.CutOffOnce([&] {
+      for (std::size_t host = 0; host < 3; ++host) {
+        if ((deaf >> host & 1) != 0 && scene.AnyHostHasTheClaim())
+          scene.machine(host).consensus().conditions().watch_lag = {1s, 1001ms};
+      }
+      return scene.Record().dropped;
+    });
+    scene.LoseTheCatalog();
+    scene.Rebuild();
+    scene.world().RunFor(30s);
+    const bool kept = scene.Find("acme").id == Rig::kDb;
+    outcomes.insert(kept);
+    scene.ExpectFilled(3, Rig::kKeys, kept ? "second" : "first");
+    scene.Fill(3, Rig::kKeys, "third");
+    if (kept) EXPECT_FALSE(scene.Find(kCopy).archiving.claim);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
 }
 
 TEST_P(Replaced, StaysIfItsRewindIsCutOffBetweenTheClaimAndTheSwap) {
-  CutOffOnce([&] {
-    for (std::size_t host = 0; host < kHosts; ++host) {
-      for (const auto& [id, replica] : replicas(host).all()) {
-        if (replica->record().archiving.claim) return true;
-      }
-    }
-    return false;
-  });
+  CutOffOnce([&] { return AnyHostHasTheClaim(); });
   ASSERT_FALSE(Record().dropped);
   world().RunFor(30s);
   EXPECT_FALSE(Find(kCopy).archiving.claim);
