@@ -19,7 +19,7 @@ and one of those that is not old is heard. So it can't win or vote in such a ter
 - Beside a quorum, both must be the quorum's. Otherwise it joins as a new member.
 - With none, it must hear enough of every list that it, or one that starts before it, has. A member is its id and its address, so a machine that was left counts for nothing, and its successor is asked even if no config names it.
 - No more start than a bare majority of the shortest of those lists.
-- A listed member that is silent counts as empty only if an empty one says that it `replaces` it. `etcd replace` writes that into the new machine's config alone, so an old program can still read the others'.
+- A listed member that is silent counts as empty only if the operator has given its address up. `etcd replace` notes that in a file beside every member's config, and an empty member passes it on. [A setting on the new machine alone](bugs/31.130-who-has-left-etcd.md) was wrong in three ways.
 
 This retired the clause about votes that left no entry, `HasForgottenItsCampaign`, `CountListed`, and the warning about strangers. Five members no longer need all five after an interrupted election.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The config can be older or newer than etcd's own list.
 
-**Fix.** They go by the ids and addresses in their logs: see [the decision](../etcd-terms-and-lists.md). `--majority-lost` changes no log, so the new machine's config says whom it replaces.
+**Fix.** They go by the ids and addresses in their logs: see [the decision](../etcd-terms-and-lists.md). `--majority-lost` changes no log, so a file beside the config says which machines were left.
 
 **Tests.** `test_members_whose_files_name_a_machine_that_was_left_wait_for_its_successor` fails without the fix. The model finds both in `AndAnOutageIfMembersMoveAndTheConfigIsTakenForTheList`.
 

@@ -59,11 +59,11 @@ struct Member {
   Folder copy;
   std::size_t stored_commit = 0;    // It is synced only with an entry.
   std::vector<std::size_t> config;  // The machine of each name.
-  std::vector<std::size_t> replaces;
-  bool old = false;       // It counts as such until it can do no harm.
-  bool frozen = false;    // It runs, but neither hears nor acts.
-  bool has_turn = false;  // By its last round.
-  bool lingers = false;   // Over its round, so that its answers grow very stale.
+  std::vector<std::size_t> left;    // As in etcd_left.h.
+  bool old = false;                 // It counts as such until it can do no harm.
+  bool frozen = false;              // It runs, but neither hears nor acts.
+  bool has_turn = false;            // By its last round.
+  bool lingers = false;             // Over its round, so that its answers grow very stale.
   bool stays_down = false;
   std::uint64_t stopped_at = 0;
   Phase phase = Phase::kDown;
@@ -268,10 +268,11 @@ class Model {
     if (truth() != list) return;
     const std::size_t to = scenario_.members + moved_++;
     std::ranges::replace(config_, from, to);
-    members_[to].replaces = members_[from].replaces;
-    members_[to].replaces.push_back(from);
+    left_.push_back(from);
     for (std::size_t machine = 0; machine < members_.size(); ++machine) {
-      if (machine == to || (InUse(machine) && Chance(50))) members_[machine].config = config_;
+      if (machine != to && !(InUse(machine) && Chance(50))) continue;
+      members_[machine].config = config_;
+      members_[machine].left = left_;
     }
   }
 
@@ -341,8 +342,13 @@ class Model {
       answer.configured = std::ranges::count(member.config, other) > 0;
     }
     for (std::size_t other = 0; other < members_.size(); ++other) {
-      if (answers[other].state != State::kEmpty) continue;
-      for (const std::size_t former : members_[other].replaces) answers[former].given_up = true;
+      if (other != who && answers[other].state != State::kEmpty) continue;
+      const auto& names = members_[other].config;
+      const std::size_t name = std::ranges::find(names, other) - names.begin();
+      for (const std::size_t former : members_[other].left) {
+        if (!answers[former].configured || (name < names.size() && member.config[name] == former))
+          answers[former].given_up = true;
+      }
     }
     Wait(member);
     const bool had_turn = member.has_turn;
@@ -529,6 +535,7 @@ class Model {
   std::mt19937_64 random_;
   std::vector<Member> members_;      // By machine.
   std::vector<std::size_t> config_;  // As the operator has it.
+  std::vector<std::size_t> left_;
   std::size_t moved_ = 0;
   std::uint8_t last_id_ = 0;
   std::array<bool, 256> begun_ = FirstIds();  // By id.

@@ -590,6 +590,29 @@ def test_members_whose_files_name_a_machine_that_was_left_wait_for_its_successor
     wait_until(lambda: members_up(site.cluster) == 3 and reads_catalog(site.cluster))
 
 
+def test_every_member_is_told_which_machines_were_left_and_gets_no_new_setting(site, port):
+    """Bugs 31.130 to 31.132. The machine that one member has left is given to another."""
+    def settings():
+        return {line.split()[0] for config in site.folder.glob("machines/*/etcd-*.toml")
+                for line in config.read_text().splitlines() if line}
+
+    def left():
+        return [config.with_name("etcd-left").read_text().split(":")[0::2]
+                for config in site.folder.glob("machines/*/etcd-*.toml")]
+
+    def replace(member, machine):
+        neap("etcd", "replace", member, "--to", machine, "--dir", site.folder, "--port", port,
+             "--majority-lost")
+
+    init(site.folder, port)
+    before = settings()
+    replace("etcd-1", "127.0.0.4")
+    assert left() == [["127.0.0.2"]] * 3
+    replace("etcd-2", "127.0.0.2")
+    assert left() == [["127.0.0.3"]] * 3
+    assert settings() == before
+
+
 def test_a_member_that_goes_back_to_when_it_was_alone_joins_as_a_new_one(site, port):
     """Bugs 30.100 and 30.101."""
     def start_with(members, hosts):

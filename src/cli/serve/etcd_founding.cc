@@ -1,7 +1,5 @@
 #include "cli/serve/etcd_founding.h"
 
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
 #include <functional>
 
@@ -46,8 +44,7 @@ Founding::Founding(os::Environment& environment, const NodeConfig& config,
     co_return GetToken::Reply{Token()};
   });
   handlers_.On<GetFolder>([this](rpc::Channel&, GetFolder) -> Task<Result<GetFolder::Reply>> {
-    co_return GetFolder::Reply{
-        .name = config_.name, .replaces = absl::StrSplit(config_.replaces, ',', absl::SkipEmpty())};
+    co_return GetFolder::Reply{.name = config_.name, .replaces = config_.left_peers};
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/serve/etcd_left.h"
 #include "cli/serve/layout.h"
 #include "cli/serve/site.h"
 #include "os/address.h"
@@ -61,7 +62,8 @@ std::string Advice(const ReplaceOptions& options, const Site& site) {
   }
   return fmt::format(
       "1. See that the old machine never starts {1} again.\n"
-      "2. Copy every other machine's folder to it again.\n"
+      "2. Copy every other machine's folder to it again. A member reads there which machines "
+      "have been left.\n"
       "3. Copy {0} to /etc/neap there, and start {1} with an empty data folder. It joins by "
       "itself.\n"
       "4. A node uses the new member once it has restarted, so restart them one at a time before "
@@ -95,12 +97,14 @@ Result<> Replace(const ReplaceOptions& options) {
     NodeConfig moved = ConfigFor(cluster, *member, "");
     NEAP_LET(moved.token, ReadSetting(old_file, "token"));
     NEAP_LET(moved.dir, ReadSetting(old_file, "dir"));
-    NEAP_LET(const std::string earlier, ReadSetting(old_file, "replaces"));
-    moved.replaces = earlier.empty() ? old_peer : earlier + "," + old_peer;
+    NEAP_LET(std::vector<Address> left, ReadLeftPeers(old_file));
+    std::erase(left, member->peer);
+    if (std::ranges::count(left, old_peer) == 0) left.push_back(old_peer);
     NEAP_TRY(os::CreatePrivateFolder(site.FolderOf(options.machine)));
     NEAP_TRY(WriteNodeConfig(site.ConfigFile(*member), moved));
     for (const ClusterFile::Node& node : cluster.nodes) {
       NEAP_TRY(RenewEtcdSettings(site.ConfigFile(node), ConfigFor(cluster, node, "")));
+      if (node.role == kEtcd) NEAP_TRY(WriteLeftPeers(site.ConfigFile(node), left));
     }
     NEAP_TRY(site.Write(cluster));
     fs::remove(old_file);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cli/serve/etcd_left.h"
 #include "cli/serve/etcd_roll_call.h"
 #include "cli/serve/etcd_start_rule.h"
 #include "os/etcd.h"
@@ -152,9 +153,11 @@ class Returning {
       Standing standing = StandingOf(peer, answer);
       standing.peer = peer;
       standing.configured = known != peers_.end();
-      standing.given_up = std::ranges::any_of(answers, [&](const auto& other) {
-        return std::ranges::count(other.second.replaces, peer) > 0;
-      });
+      standing.given_up = std::ranges::count(config_.left_peers, peer) > 0 ||
+                          std::ranges::any_of(answers, [&](const auto& other) {
+                            return std::ranges::count(other.second.replaces, peer) > 0 &&
+                                   MayHaveLeft(peer, other.second.name, peers_);
+                          });
       AskAlso(standing.folder);
       const NodeName& name = standing.configured ? known->first : answer.name;
       if (standing.state == State::kSilent && !standing.given_up)

@@ -43,7 +43,7 @@ struct Standing {
   std::vector<Address> unserved;  // If it runs: those that it lists as yet to serve.
   Address peer;
   bool configured = true;  // The asker's config has this address.
-  bool given_up = false;   // One that waits with no data says that it is to replace this one.
+  bool given_up = false;   // The operator has replaced it: see etcd_left.h.
 };
 
 enum class Turn : std::uint8_t {

@@ -194,8 +194,6 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
   if (role == kEtcd) {
     AddList(command, "--members", config.members, "All members, as NAME=PEER_ADDRESS,...");
     command.add_option("--token", config.token, "The same on all members");
-    command.add_option("--replaces", config.replaces, "Its earlier peer addresses, as ADDRESS,...")
-        ->group(kOptional);
     return;
   }
   AddAddress(command, "--http", config.http, "Where it serves /metrics and /ready");
@@ -303,7 +301,6 @@ Result<> WriteNodeConfig(const fs::path& file, const NodeConfig& config) {
   text("http", config.http);
   text("credentials", config.access.credentials);
   text("token", config.token);
-  text("replaces", config.replaces);
   if (config.access.tls) table.insert("tls", *config.access.tls);
   if (config.access.client_tls) table.insert("client_tls", *config.access.client_tls);
   if (config.first_format > Format::kV1)

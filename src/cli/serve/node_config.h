@@ -49,7 +49,7 @@ struct NodeConfig {
   // etcd.
   std::vector<std::string> members;  // "etcd-0=10.0.0.5:7401", by peer address.
   std::string token;
-  std::string replaces;  // The peer addresses that the member has had before, between commas.
+  std::vector<Address> left_peers;  // No setting: see etcd_left.h.
 };
 
 // For a host that has this much memory to itself. The rest is for the kernel's cache of its files.

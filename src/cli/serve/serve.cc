@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/serve/allocator.h"
+#include "cli/serve/etcd_left.h"
 #include "cli/serve/metrics.h"
 #include "cli/serve/service.h"
 #include "os/etcd.h"
@@ -146,8 +147,17 @@ Result<> RunNode(const NodeConfig& config, std::string_view role) {
 Result<> Serve(const ServeOptions& options) {
   NEAP_TRY(CompleteNodeFlags(*options.command, options.file));
   const std::string& role = options.command->get_name();
-  if (role == kEtcd) return RunEtcd(options.config);
-  return RunNode(options.config, role);
+  if (role != kEtcd) return RunNode(options.config, role);
+  NodeConfig config = options.config;
+  if (options.file) {
+    NEAP_LET(config.left_peers, ReadLeftPeers(*options.file));
+  }
+  // An address that its config has is in use again, or the note is newer than the config.
+  std::erase_if(config.left_peers, [&](const Address& peer) {
+    return std::ranges::any_of(
+        config.members, [&](const std::string& member) { return member.ends_with("=" + peer); });
+  });
+  return RunEtcd(config);
 }
 
 }  // namespace
