@@ -18,3 +18,10 @@ The import now stops there and says so. Copying those versions' rules was not tr
 **Cost.** One more connection to an old source, with five `INFO`s a second.
 
 **Tests.** `LiveImport.StopsAtAScriptThatIsPassedOnAsText` and `AnOldSourcesTimesToLiveCountFromWhenItSetThem`.
+
+## 31.140: the first fix made keys end early
+
+**Found by** a test of that fix against Redis 6.2.6, by a model that had not written it. With one of two clocks 25 s behind, 100 of 100 keys ended that much early.
+The duration counted from the database's time, which is the slower clock. It now counts from `LifeStart`, as a tenant's does, and the import waits while that is refused.
+
+**Test.** `LiveImport.NorDoTheyEndEarlyBesideAClockThatIsBehind`.

@@ -18,3 +18,10 @@ It first raises the record's version, and the command swaps only the version tha
 **Cost.** A repeat waits up to 2 s. Nothing stored has changed. While the primary runs 0.6, a repeat after a seal fails, as that version lifts none.
 
 **Tests.** `LiveImport.AFinishCatchesUpPastTheSealOfAnEarlierOne`, `AFinishThatIsCutOffAtAnyPointLeavesNoWriteBehind` and `AnImportThatStoppedIsNotMadeWholeByAnEarlierSeal`.
+
+## 31.142: what that left
+
+**Found by** a test of this fix by a model that had not written it. The link to etcd failed just after the swap. The command exited 1 though the import had ended, and the repeat said only that it "follows no source".
+Every error from the swap on now says that the import may have ended, and the repeat says what it may lack. The repeat still exits 0: it must be safe to run again, and it can't ask the source, whose credentials went with the import.
+
+**Test.** `LiveImport.AFinishThatFailsSaysSoIfItMayHaveEndedTheImport`.

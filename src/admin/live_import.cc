@@ -296,6 +296,16 @@ Task<Result<transfer::Position>> CatchUp(Cluster& cluster, Caller& caller, Sourc
   });
 }
 
+// For a failure from the swap on.
+template <class T>
+Result<T> MayHaveEnded(Result<T> result) {
+  if (result) return result;
+  return Fail(result.error().kind,
+              "the import may have ended, so let nobody write to the source until `neap db show` "
+              "says: {}",
+              result.error().message);
+}
+
 // Seals the position and ends the import, if the count of changes is still that, or none is given.
 // Returns false if the seal was refused, or may have lapsed.
 Task<Result<bool>> SealAndEnd(Cluster& cluster, Caller& caller,
@@ -308,8 +318,8 @@ Task<Result<bool>> SealAndEnd(Cluster& cluster, Caller& caller,
   Database ended = record;
   ended.live_import.reset();
   NEAP_CO_TRY(EndCopying(ended));
-  NEAP_CO_LET(const auto swapped,
-              co_await cluster.Persevere([&] { return cluster.catalog().Swap(record, ended); }));
+  NEAP_CO_LET(const auto swapped, MayHaveEnded(co_await cluster.Persevere(
+                                      [&] { return cluster.catalog().Swap(record, ended); })));
   co_return !swapped.record.live_import;
 }
 
@@ -386,10 +396,10 @@ Task<Result<Database>> FinishImport(Cluster& cluster, Database record, bool as_i
     for (bool ended = !as_it_is; !ended;) {
       NEAP_CO_LET(ended, co_await SealAndEnd(cluster, caller, std::nullopt));
     }
-    NEAP_CO_LET(record,
-                co_await cluster.Persevere([&] { return cluster.catalog().Get(caller.id()); }));
+    NEAP_CO_LET(record, MayHaveEnded(co_await cluster.Persevere(
+                            [&] { return cluster.catalog().Get(caller.id()); })));
   }
-  NEAP_CO_TRY(co_await AwaitHeard(cluster, record));
+  NEAP_CO_TRY(MayHaveEnded(co_await AwaitHeard(cluster, record)));
   co_return record;
 }
 

@@ -47,13 +47,19 @@ void PutFieldsLast(std::vector<std::string_view>& args) {
 }
 
 // Gives a time to live as the moment at which it ends, as Redis 7 does. `end` holds the new word.
-void CountLifeFrom(engine::Expiry ran, std::vector<std::string_view>& args, std::string& end) {
+// It fails while the clocks can't tell when a life starts.
+Result<> CountLifeFromSource(const redis::Call& call, Duration ago,
+                             std::vector<std::string_view>& args, std::string& end) {
+  Result<> outcome;
   const auto convert = [&](std::size_t index, bool seconds) {
     const std::int64_t unit_ms = seconds ? 1000 : 1;
-    const std::int64_t ran_ms = ran.time_since_epoch().count();
     const std::int64_t life =
         index < args.size() ? redis::ParseInteger(args[index]).value_or(0) : 0;
-    if (life <= 0 || life > (INT64_MAX - ran_ms) / unit_ms) return false;
+    if (life <= 0) return false;
+    const Result<engine::Expiry> start = call.LifeStart();
+    if (!start) outcome = Failure(start.error());
+    const std::int64_t ran_ms = start ? (start->time_since_epoch() - ago) / 1ms : 0;
+    if (!start || life > (INT64_MAX - std::max<std::int64_t>(ran_ms, 0)) / unit_ms) return false;
     args[index] = end = std::to_string(ran_ms + (life * unit_ms));
     return true;
   };
@@ -71,6 +77,7 @@ void CountLifeFrom(engine::Expiry ran, std::vector<std::string_view>& args, std:
     if (std::none_of(args.begin() + 4, args.end(), absolute) && convert(2, false))
       args.emplace_back("ABSTTL");
   }
+  return outcome;
 }
 
 // A source passes on such a command, and not what it found first or how it broke ties. For a script
@@ -141,12 +148,11 @@ class Player {
     return !state_.obstacle.empty() || state_.wanted_families > 0;
   }
 
-  // The latest time at which the source can have run the command that is under way.
-  [[nodiscard]] engine::Expiry RanAt() const {
+  // Of the command that is under way.
+  [[nodiscard]] Duration LeastAge() const {
     const auto age =
         std::ranges::upper_bound(piece_.ages, state_.position.offset, {}, &Age::offset);
-    const Duration ago = age == piece_.ages.end() ? Duration{} : age->at_least;
-    return call_.PeekTime() - std::chrono::floor<std::chrono::milliseconds>(ago);
+    return age == piece_.ages.end() ? Duration{} : age->at_least;
   }
 
   Result<> Stop(std::string_view why) {
@@ -178,7 +184,8 @@ class Player {
   Task<Result<>> Write() {
     PutFieldsLast(args_);
     DropTrimLimit(args_);
-    if (piece_.before_redis_7) CountLifeFrom(RanAt(), args_, end_of_life_);
+    if (piece_.before_redis_7)
+      NEAP_CO_TRY(CountLifeFromSource(call_, LeastAge(), args_, end_of_life_));
     const redis::DataCommand* const command = redis::DataCommands().Find(args_[0]);
     if (command == nullptr) co_return Stop("which Neap lacks");
     // PFCOUNT is passed on only for the count that it caches.

@@ -4,6 +4,7 @@
 
 #include "admin/erasing.h"
 #include "audit/source.h"
+#include "catalog/layout.h"
 #include "feed/api.h"
 #include "insight/doctor.h"
 #include "tests/admin/rig.h"
@@ -304,6 +305,51 @@ TEST_F(LiveImport, AnOldSourcesTimesToLiveCountFromWhenItSetThem) {
     EXPECT_EQ(Do(0, {"GET", key}), "v");
   }
   EXPECT_EQ(Do(0, {"EXISTS", "brief"}), "0");
+}
+
+// Bug 31.140.
+TEST_F(LiveImport, NorDoTheyEndEarlyBesideAClockThatIsBehind) {
+  source_.SetVersion("6.2.6");
+  source_.StopWriting();
+  Must(Import());
+  source_.Send({"SELECT", "0"});
+  for (std::size_t host = 0; host < kHosts; ++host) machine(host).LosePower();
+  world().RunFor(25s);
+  const std::vector<NodeName> members = Imported().config.in_sync;
+  machine(members[1].back() - '0').runtime().SetClockError(-25s);
+  for (const std::size_t member : {0, 1}) Start(members[member].back() - '0');
+  world().RunFor(10s);
+  source_.Send({"SET", "k", "v", "EX", "60"});
+  const Duration ends = world().elapsed() + 60s;
+  world().RunFor(2s);
+  for (std::size_t host = 0; host < kHosts; ++host) {
+    if (machine(host).name() != members[0] && machine(host).name() != members[1]) Start(host);
+  }
+  world().RunFor(10s);
+  ASSERT_EQ(Finish(), "");
+  const Duration left = std::stol(Do(Primary(), {"PTTL", "k"})) * 1ms;
+  EXPECT_GE(left, ends - world().elapsed() - 100ms);
+}
+
+// Bug 31.142.
+TEST_F(LiveImport, AFinishThatFailsSaysSoIfItMayHaveEndedTheImport) {
+  Must(Import());
+  source_.StopWriting();
+  Reconnect({.patience = 3s});
+  const catalog::Database record = Imported();
+  const Promise<Result<catalog::Database>> finished;
+  Scope finishing;
+  finishing.Spawn(Fulfil(FinishImport(admin(), record, /*as_it_is=*/false), finished));
+  const std::size_t primary = record.config.primary.back() - '0';
+  ASSERT_TRUE(world().RunUntil([&] {
+    const auto stored = world().consensus().Get(catalog::layout::DatabaseKey(record.id));
+    return !catalog::layout::FromValue<catalog::Database>("", stored.value())->live_import;
+  }));
+  world().consensus().SetDown(true);
+  machine(primary).runtime().Pause();
+  const Result<catalog::Database> done = world().Run(finished.Get());
+  ASSERT_FALSE(done);
+  EXPECT_THAT(done.error().message, HasSubstr("may have ended"));
 }
 
 // Bug 30.84.

@@ -226,7 +226,8 @@ Task<Result<Outcome>> Finish(admin::Cluster& cluster, const ImportOptions& optio
               co_await admin::FinishImport(cluster, before, options.accept_loss));
   std::string_view state = options.accept_loss ? "may lack its source's latest writes"
                                                : "has all of its source's writes";
-  if (!before.live_import) state = "follows no source";
+  if (!before.live_import)
+    state = "follows no source, so it lacks any writes there since its import ended";
   co_return co_await Done(cluster, record,
                           fmt::format("{} {}, and tenants can write.", record.name, state));
 }
