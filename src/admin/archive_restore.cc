@@ -61,11 +61,6 @@ Task<Result<>> CheckLog(Cluster& cluster, archive::Log log) {
   });
 }
 
-bool NeverServed(const Database& copy) {
-  return copy.origin &&
-         (copy.partitioning ? !copy.partitioning->created : copy.config.in_sync.empty());
-}
-
 // The copy that was begun from that source, if it never got its data.
 Task<Result<>> DropIfUnfinished(Cluster& cluster, std::string name, std::uint64_t source) {
   NEAP_CO_LET(Database copy, co_await cluster.catalog().Find(std::move(name)));
@@ -129,6 +124,11 @@ Task<Result<archive::Vault>> OpenVault(Cluster& cluster, const archive::OpenStor
 }
 
 }  // namespace
+
+bool NeverServed(const Database& copy) {
+  return copy.origin &&
+         (copy.partitioning ? !copy.partitioning->created : copy.config.in_sync.empty());
+}
 
 Task<Result<archive::Vault>> OpenOwnArchive(Cluster& cluster, archive::OpenStore open_store) {
   NEAP_CO_LET(catalog::Archive settings, RequireArchive(cluster.directory().settings()));

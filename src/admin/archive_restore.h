@@ -21,6 +21,8 @@ Task<Result<Restored>> RestoreFromArchive(Cluster& cluster, archive::OpenStore o
 
 // ---- Its steps, which rewinds and the restore of a site share.
 
+// Whether it is a copy that has yet to get its data.
+[[nodiscard]] bool NeverServed(const catalog::Database& copy);
 Task<Result<archive::Vault>> OpenOwnArchive(Cluster& cluster, archive::OpenStore open_store);
 // The records that have had its name since that time, the latest first.
 Task<Result<std::vector<catalog::Database>>> BearersSince(Cluster& cluster,

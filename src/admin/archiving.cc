@@ -118,7 +118,8 @@ Task<Result<>> PointAt(Cluster& cluster, ClusterSettings& settings, catalog::Arc
     next.id = is_new ? cluster.runtime().random().Next() : earlier->id;
     std::erase_if(former, is_there);
   }
-  if (!stays || next.state.off_since) next.state = {.resumed = next.state.resumed + 1};
+  // A new series has every primary begin again from what the store lists.
+  if (!stays || emptied || next.state.off_since) next.state = {.resumed = next.state.resumed + 1};
   next.store = std::move(store);
   next.key = std::move(key);
   // A new label would let an empty mount point pass for an archive that has been erased.

@@ -1,6 +1,7 @@
 #include "admin/rewinding.h"
 
 #include "admin/admitter.h"
+#include "admin/archive_proof.h"
 #include "admin/archiving.h"
 #include "admin/barrier.h"
 #include "admin/creating_partitions.h"
@@ -144,8 +145,8 @@ class Rewinding {
     NEAP_CO_LET(Database first, co_await cluster_.catalog().Get(original_.id));
     if (first.archiving.replaced_by == copy) co_return {};
     NEAP_CO_TRY(StillThere(first));
-    // This leaves little to upload while writers wait.
-    NEAP_CO_TRY(co_await ArchivePresent(cluster_, original_.id));
+    // This leaves little to upload and to read back while writers wait.
+    NEAP_CO_TRY(co_await undo_.Try());
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
@@ -181,7 +182,7 @@ class Rewinding {
       NEAP_CO_TRY(co_await cluster_.Call(all[i].config.primary, hold));
       co_return {};
     }));
-    NEAP_CO_LET(const Instant present, co_await ArchivePresent(cluster_, original_.id));
+    NEAP_CO_LET(const Instant present, co_await undo_.Try());
     NEAP_CO_LET(const Partitions now, co_await control::AlignPartitions(
                                           cluster_.runtime(), cluster_.catalog(), original_.id));
     const auto epoch = [](const Database& one) { return one.config.epoch; };
@@ -210,6 +211,7 @@ class Rewinding {
   Cluster& cluster_;
   archive::Vault vault_;
   Database original_;
+  ProofOfPresent undo_{cluster_, vault_, original_};
   std::vector<Database> bearers_;  // It, and those that it has replaced since the moment.
 };
 

@@ -10,6 +10,7 @@
 #include "admin/usage.h"
 #include "archive/inventory.h"
 #include "archive/newest.h"
+#include "archive/read_back.h"
 #include "host/reports/lineage.h"
 #include "host/reports/usage_archive.h"
 
@@ -90,7 +91,8 @@ Task<Result<Vault>> FindArchive(Cluster& cluster, std::shared_ptr<io::ObjectStor
 Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std::string& name,
                                  const archive::Bearer& found, const std::string& place,
                                  bool accept_loss, SiteRestored::Database& outcome) {
-  NEAP_CO_LET(Database model, found.record);
+  if (!found.readable) NEAP_CO_TRY(found.record);
+  Database model = found.readable ? *found.readable : *found.record;
   model.archiving = {};
   KeepReplicas(cluster, model, model);
   if (found.excluded) model.archiving.state.off_since = cluster.runtime().WallTime();
@@ -109,17 +111,30 @@ Task<Result<Instant>> RestoreOne(Cluster& cluster, const Vault& vault, const std
     outcome.existed = !copy->origin;
     if (outcome.existed) co_return *begun;
   }
-  NEAP_CO_LET(archive::Routes routes, co_await FindRoutes(vault, model.id, name, begun));
-  Result<> whole = co_await CheckNewestIsThere(vault, routes, begun);
-  if (!whole && whole.error().kind == ErrorKind::kDamaged) {
-    outcome.caution = whole.error().message;
-    whole.error().message += ". To restore that, add --accept-loss";
-    if (accept_loss) whole = {};
-  }
-  NEAP_CO_TRY(whole);
+  const DbId id = model.id;
   const RestoreTarget target{name, {}, std::move(model), place};
+  const auto restore_newest = [&]() -> Task<Result<Restored>> {
+    if (!begun) NEAP_CO_TRY(found.record);
+    NEAP_CO_LET(archive::Routes routes, co_await FindRoutes(vault, id, name, begun));
+    NEAP_CO_TRY(co_await CheckNewestIsThere(vault, routes, begun));
+    co_return co_await RestoreMoment(cluster, vault, std::move(routes), target);
+  };
+  const Result<Restored> newest = co_await restore_newest();
+  if (newest) co_return newest->moment;
+  const Error& damage = newest.error();
+  if (begun || damage.kind != ErrorKind::kDamaged) co_return Failure(damage);
+  if (!accept_loss) {
+    co_return Fail(damage.kind, "{}. To restore the latest moment that is whole, add --accept-loss",
+                   damage.message);
+  }
+  std::size_t count = 0;
+  archive::ReadBack read_back(
+      vault, [&] { cluster.Report(fmt::format("read {} objects of {}", ++count, name)); });
+  Result<archive::Routes> whole = co_await read_back.FindLatestWhole(id, name);
+  if (!whole) co_return Fail(damage.kind, "{}, and {}", damage.message, whole.error().message);
+  outcome.caution = damage.message;
   NEAP_CO_LET(const Restored restored,
-              co_await RestoreMoment(cluster, vault, std::move(routes), target));
+              co_await RestoreMoment(cluster, vault, *std::move(whole), target));
   co_return restored.moment;
 }
 
@@ -128,7 +143,7 @@ std::string Caution(const Cluster& cluster, const archive::Bearer& found) {
     return "it left the archive then, and its password may have been replaced since. Give it one "
            "with `neap db set`";
   }
-  if (!found.record) return "";
+  if (!found.record) return found.readable ? "its password and settings may be earlier ones" : "";
   if (found.record->live_import) return "its import was never finished";
   if (found.record->wanted.size() <= MostReplicas(cluster)) return "";
   return fmt::format("it had {} replicas, and there are hosts for only {}",
@@ -139,10 +154,10 @@ std::string Caution(const Cluster& cluster, const archive::Bearer& found) {
 Task<bool> WasDroppedHere(Cluster& cluster, const std::string& name, const archive::Bearer& found) {
   const Result<Database> last =
       co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
-  if (!found.record || !last || !last->dropped || last->origin) co_return false;
-  co_return (co_await RestoredMoment(cluster, last->id, found.record->id))
-      .value_or(std::nullopt)
-      .has_value();
+  if ((!found.record && !found.readable) || !last || !last->dropped || last->origin)
+    co_return false;
+  const DbId source = found.readable ? found.readable->id : found.record->id;
+  co_return (co_await RestoredMoment(cluster, last->id, source)).value_or(std::nullopt).has_value();
 }
 
 // Without the counts, it still brings what gives each tenant its id.

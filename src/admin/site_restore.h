@@ -12,7 +12,7 @@ struct SiteRestore {
   std::vector<std::string> names;   // With none, all that were not dropped.
   // How purges are to name the archive, given its path or URL.
   std::function<std::string(const std::string&)> place_of = std::identity();
-  bool accept_loss = false;  // One whose newest object is missing gets the moment that is left.
+  bool accept_loss = false;  // One that is damaged gets its latest moment that is whole.
 };
 
 struct SiteRestored {

@@ -74,6 +74,27 @@ struct CatchUp {
   std::optional<replication::Position> to;
 };
 
+struct Scrubbed {
+  std::uint64_t epoch = 0;
+  Uptime asked;
+  bool whole = false;          // All that its newest moment needs has been read back since then.
+  std::uint64_t progress = 0;  // It rises with each object that is read, or uploaded to mend it.
+  std::uint64_t flaws = 0;     // How often it has had to be mended.
+  std::string loss;
+  std::string trouble;
+};
+
+// From format 7, to a primary. It reads its partition back from the store, and uploads again what
+// is missing or damaged. To wait for longer, give back the `epoch` and `asked` of the reply.
+struct Scrub {
+  static constexpr rpc::Type kType = 160;
+  static constexpr Duration kLongest = 1s;
+  using Reply = Scrubbed;
+  DbId id{};
+  std::uint64_t epoch = 0;
+  Uptime asked;
+};
+
 // To a partition's primary. Whether it has anything that is later than its database's last mark.
 struct CompareMark {
   static constexpr rpc::Type kType = 155;

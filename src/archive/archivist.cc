@@ -45,6 +45,7 @@ void Archivist::Start(rpc::Handlers& handlers) {
   handlers.On<FindStrays>(answer);
   handlers.On<TryArchive>(answer);
   handlers.On<CatchUp>(answer);
+  handlers.On<Scrub>(answer);
   handlers.On<CompareMark>(answer);
   handlers.On<HoldWrites>(answer);
   handlers.On<ReleaseWrites>(answer);
@@ -227,6 +228,17 @@ Task<Result<Instant>> Archivist::Answer(CatchUp request) {
                                                    FormatSize(shared_.uplink.uploaded_bytes))
                                      : trouble);
     }
+    co_await io::Sleep(context_.runtime, kCatchUpPause);
+  }
+}
+
+Task<Result<Scrubbed>> Archivist::Answer(Scrub request) {
+  for (const Uptime until = context_.runtime.Now() + Scrub::kLongest;;) {
+    NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+    NEAP_CO_LET(const Vault vault, OpenVault());
+    Scrubbed scrubbed = writer->Scrub(vault, request.epoch, request.asked);
+    if (scrubbed.whole || context_.runtime.Now() >= until) co_return scrubbed;
+    request = {request.id, scrubbed.epoch, scrubbed.asked};
     co_await io::Sleep(context_.runtime, kCatchUpPause);
   }
 }

@@ -39,6 +39,7 @@ class Archivist {
   Task<Result<std::vector<DbId>>> Answer(FindStrays request);
   Task<Result<rpc::Done>> Answer(TryArchive request);
   Task<Result<Instant>> Answer(CatchUp request);
+  Task<Result<Scrubbed>> Answer(Scrub request);
   Task<Result<bool>> Answer(CompareMark request);
   Task<Result<rpc::Done>> Answer(HoldWrites request);
   Task<Result<Held>> Answer(ReleaseWrites request);

@@ -20,6 +20,7 @@ struct Folder {
   std::optional<Database> record;  // After a failure it may be an older one.
   Result<> read;
   bool listed = false;
+  bool only_damaged = false;  // Only snapshots or segments are wrong.
   Instant newest{};
   std::optional<Drop> drop;
   bool left = false;
@@ -43,7 +44,9 @@ Task<Result<>> Read(const Vault& vault, DbId id, Folder& folder) {
     folder.excluded = HasLeft(contents, /*excluded=*/true);
     folder.left = HasLeft(contents);
   }
+  folder.only_damaged = read.has_value();
   const auto take = [&](auto object) {
+    if (!object && object.error().kind != ErrorKind::kDamaged) folder.only_damaged = false;
     if (object) folder.record = std::move(object->record);
     if (!object && read) read = Failure(object.error());
     return object.has_value();
@@ -123,6 +126,7 @@ Task<Result<Inventory>> TakeInventory(const Vault& vault, std::function<void()> 
     if (name.empty()) continue;
     Bearer found{folder.read.map([&] { return record; }), folder.newest, folder.drop.has_value(),
                  folder.left, folder.excluded};
+    if (!folder.read && folder.only_damaged) found.readable = record;
     // It is not the last, whatever has become of its replacement.
     if (const std::optional<DbId> heir = folder.drop.value_or(Drop{}).replaced_by) {
       found = {Fail(ErrorKind::kDamaged,
@@ -143,7 +147,8 @@ Task<Result<Inventory>> TakeInventory(const Vault& vault, std::function<void()> 
   for (auto& [name, bearer] : inventory) {
     const auto later = std::ranges::find_if(
         unread, [&, &known = bearer](DbId id) { return MaySucceed(folders[id], known); });
-    if (!bearer.record || later == unread.end()) continue;
+    if ((!bearer.record && !bearer.readable) || later == unread.end()) continue;
+    bearer.readable.reset();
     const Error& why = folders[*later].read.error();
     bearer.record = Fail(why.kind,
                          "{} may be a later database of that name, and can't be read: {}. If it is "

@@ -17,6 +17,8 @@ struct Bearer {
   // It lived on outside the archive, so its record may be out of date.
   bool left = false;
   bool excluded = false;  // That was by its own switch.
+  // The last that can be read, if damage to its newest objects is all that is wrong.
+  std::optional<catalog::Database> readable;
 };
 
 // By name. One whose name can't be read goes by its folder.

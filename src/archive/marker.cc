@@ -50,9 +50,9 @@ Task<Result<Instant>> Marker::TryUpdate(const Vault& vault, bool always) {
   NEAP_CO_TRY(co_await Learn(vault));
   NEAP_CO_LET(const bool changed, co_await Compare());
   const catalog::Database& record = first_.record();
-  if (!always && !changed && record.partition == newest_.record.partition &&
+  if (!always && !changed && name_ && record.partition == newest_.record.partition &&
       record.partitioning == newest_.record.partitioning && record.name == newest_.record.name)
-    co_return moment_;
+    co_return name_->moment;
 
   Mark mark;
   MarkName name;
@@ -65,9 +65,9 @@ Task<Result<Instant>> Marker::TryUpdate(const Vault& vault, bool always) {
   NEAP_CO_TRY(co_await NoteNewest(vault, mark.record.id, ToString(name)));
   Rare<"archive: partitions were marked">();
   newest_ = std::move(mark);
-  moment_ = name.moment;
+  name_ = name;
   std::ignore = co_await Compare();
-  co_return moment_;
+  co_return name.moment;
 }
 
 Task<Result<>> Marker::Learn(const Vault& vault) {
@@ -75,7 +75,7 @@ Task<Result<>> Marker::Learn(const Vault& vault) {
     NEAP_CO_LET(const Contents found, co_await vault.ListMarks(first_.record().id));
     if (!found.marks.empty() && found.marks.back().stamp.series == series_) {
       newest_ = (co_await vault.GetMark(first_.record().id, found.marks.back())).value_or(Mark{});
-      moment_ = found.marks.back().moment;
+      name_ = found.marks.back();
     }
     listed_ = true;
   }

@@ -18,6 +18,13 @@ class Marker {
   // Stores a mark, if `always` or if the last no longer stands for the present. Returns the moment
   // of the newest.
   Task<Result<Instant>> Update(const Vault& vault, bool always);
+  // Absent if it knows of none.
+  [[nodiscard]] const std::optional<MarkName>& newest() const { return name_; }
+  // The store has lost that one, so the next update stores another.
+  void ForgetNewest() {
+    newest_ = {};
+    name_.reset();
+  }
 
  private:
   Task<Result<Instant>> TryUpdate(const Vault& vault, bool always);
@@ -33,7 +40,7 @@ class Marker {
   std::vector<catalog::Database> partitions_;  // Those that have data. Read again after a failure.
   bool listed_ = false;
   Mark newest_;
-  Instant moment_{};
+  std::optional<MarkName> name_;
 };
 
 }  // namespace neap::archive

@@ -28,7 +28,7 @@ Task<Result<>> Reader::Check(FileInfo file) {
   for (PartName name = first; name.number < CountParts(file);) {
     std::vector<Task<Result<Bytes>>> gets;
     for (; name.number < CountParts(file) && gets.size() < kPartsAtOnce; ++name.number)
-      gets.push_back(vault_.Get(db_, ToString(name)));
+      gets.push_back(vault_.GetPart(db_, name));
     for (const Result<Bytes>& part : co_await WhenAll(std::move(gets))) {
       NEAP_CO_TRY(part);
       checksum.Add(part->view());
@@ -97,7 +97,7 @@ std::shared_ptr<Reader::Part> Reader::Recent(PartName name) {
 Task<Result<Bytes>> Reader::Fetch(std::shared_ptr<Part> part) {
   const Semaphore::Permit turn = co_await part->fetching.Acquire();
   if (part->bytes) co_return *part->bytes;
-  Result<Bytes> bytes = co_await vault_.Get(db_, ToString(part->name));
+  Result<Bytes> bytes = co_await vault_.GetPart(db_, part->name);
   if (bytes) part->bytes = *bytes;
   if (!bytes && bytes.error().kind == ErrorKind::kDamaged) broken_.Set(bytes.error());
   co_return bytes;

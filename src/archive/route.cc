@@ -5,11 +5,11 @@
 
 #include "archive/chain.h"
 #include "base/units.h"
+#include "catalog/partitions.h"
 
 namespace neap::archive {
 namespace {
 
-constexpr std::size_t kPartitionsAtOnce = 16;
 // By this much a mark may be later than `every`, before the time without one counts as a gap.
 constexpr Duration kMarkSlack = 200ms;
 
@@ -117,7 +117,7 @@ class Finder {
   }
 
   Task<Result<Route>> Describe(SnapshotName base, std::vector<SegmentName> log) {
-    Route route{.db = db_, .log = std::move(log)};
+    Route route{.db = db_, .begins = base.moment, .log = std::move(log)};
     NEAP_CO_LET(route.snapshot, co_await vault_.GetSnapshot(db_, base));
     route.record = route.snapshot.record;
     route.slots = CountSlots(route.snapshot.image.manifest, route.record);
@@ -177,7 +177,7 @@ Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view na
     if (!stale) co_return {};
     co_return GapInMarks(name, at.value_or(least), chosen);
   };
-  NEAP_CO_TRY(co_await ForEach(mark.partitions.size(), kPartitionsAtOnce, find));
+  NEAP_CO_TRY(co_await ForEach(mark.partitions.size(), catalog::kPartitionsAtOnce, find));
   co_return routes;
 }
 

@@ -12,6 +12,7 @@ namespace neap::archive {
 struct Route {
   DbId db{};
   Snapshot snapshot;
+  Instant begins{};  // The snapshot's moment.
   std::vector<SegmentName> log;
   Instant until = Instant::max();
   std::optional<replication::Position> through;

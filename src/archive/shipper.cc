@@ -67,18 +67,28 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
       name.end = {segment.writes.back().entry.epoch, reached};
       name.moment = segment.TimeOf(segment.writes.back());
     }
+    // An erasure has overtaken it, and must not wait for tries that can only fail.
+    if (name.stamp.floor < replica_.record().archiving.erase_before) {
+      end_.index = kBroken;
+      break;
+    }
     tally_.floor = std::min(tally_.floor, name.stamp.floor);
 
     const std::size_t size_bytes = SizeBytes(segment.writes);
     const Bytes contents = co_await io::Crunch(
         replica_.context().runtime, size_bytes,
         [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
-    NEAP_CO_TRY(co_await vault.Put(replica_.record().id, ToString(name),
-                                   [&] { return OnceConfirmed(contents, name.stamp.floor); }));
+    const Result<> put = co_await vault.Put(replica_.record().id, ToString(name), [&] {
+      return OnceConfirmed(contents, name.stamp.floor);
+    });
+    // A damaged object has its name, so the chain can't go on this way.
+    if (!put && put.error().kind == ErrorKind::kDamaged) end_.index = kBroken;
+    NEAP_CO_TRY(put);
     if (reached == through || breaks)
       NEAP_CO_TRY(co_await NoteNewest(vault, replica_.record().id, ToString(name)));
     end_ = {name.end, breaks ? kBroken : reached, ToString(name), name.moment};
     ++tally_.segments;
+    ++segments_shipped_;
     uplink_.uploaded_bytes += contents.size();
   }
   co_return {};

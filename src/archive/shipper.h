@@ -33,6 +33,7 @@ class Shipper {
   // Tells this chain from earlier ones.
   [[nodiscard]] std::uint64_t chain() const { return chain_; }
   void Begin(End end);
+  [[nodiscard]] std::uint64_t segments_shipped() const { return segments_shipped_; }
 
   // Those below need it. Whoever takes a snapshot holds it, so that a segment ends just there.
   Task<Semaphore::Permit> AwaitTurn() { return turn_.Acquire(); }
@@ -60,6 +61,7 @@ class Shipper {
   std::uint64_t epoch_;
   std::uint64_t series_;
   std::uint64_t chain_ = 0;
+  std::uint64_t segments_shipped_ = 0;
   End end_;
   Tally tally_;
   Semaphore turn_{1};

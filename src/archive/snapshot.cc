@@ -9,6 +9,16 @@ std::optional<replication::Position> Mark::PositionOf(DbId id) const {
   return found == partitions.end() ? std::nullopt : std::optional(found->position);
 }
 
+std::vector<PartName> PartsOf(const Snapshot& snapshot) {
+  const std::vector<FileInfo> files = engine::Files(snapshot.image.manifest);
+  std::vector<PartName> parts;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    for (std::uint64_t number = 0; number < CountParts(files[i]); ++number)
+      parts.push_back({snapshot.stamps[i], files[i].id, number});
+  }
+  return parts;
+}
+
 std::size_t CountSlots(const engine::Manifest& manifest, const catalog::Database& record) {
   const auto& slots = manifest.slots ? manifest.slots : record.settings.first_slots;
   return slots ? slots->Count() : kHashSlots;

@@ -64,6 +64,7 @@ struct Drop {
   std::optional<DbId> replaced_by;
 };
 
+[[nodiscard]] std::vector<PartName> PartsOf(const Snapshot& snapshot);
 // Those that it owns. An ordinary database has them all.
 [[nodiscard]] std::size_t CountSlots(const engine::Manifest& manifest,
                                      const catalog::Database& record);

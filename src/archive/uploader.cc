@@ -29,7 +29,8 @@ void Uploader::Adopt(const Contents& contents, std::uint64_t series,
                        stamp.position > contents.snapshots.back().stamp.position;
     std::uint64_t& parts = unbroken[{file, stamp}];
     if (!stays || stamp.series != series || number != parts) continue;
-    if (++parts > progress_[file].parts) progress_[file] = {stamp, parts};
+    // Of two whole copies, the later was uploaded because the earlier is damaged.
+    if (++parts >= progress_[file].parts) progress_[file] = {stamp, parts};
   }
 }
 
@@ -105,6 +106,7 @@ Task<Result<>> Uploader::UploadFile(const Vault& vault, FileInfo file, Duration 
     NEAP_CO_TRY(stored);
     if (uploaded) continue;
     ++progress.parts;
+    ++parts_uploaded_;
     uplink_.uploaded_bytes += part->size();
   }
   kept_.erase(file.id);

@@ -34,6 +34,7 @@ class Uploader {
                                           Stamp stamp, Duration interval);
   // No longer keeps files on the disk that may have something that was deleted before this.
   void LetGo(Instant deleted_before = Instant::max());
+  [[nodiscard]] std::uint64_t parts_uploaded() const { return parts_uploaded_; }
 
  private:
   struct Progress {
@@ -53,6 +54,7 @@ class Uploader {
   DbId db_;
   std::map<FileId, Progress> progress_;
   std::map<FileId, Kept> kept_;
+  std::uint64_t parts_uploaded_ = 0;
 };
 
 }  // namespace neap::archive

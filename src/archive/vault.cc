@@ -180,6 +180,18 @@ Task<Result<Bytes>> Vault::Get(DbId db, std::string_view name) const {
   return GetAt(fmt::format("{}/{}", FolderOf(db), name));
 }
 
+Task<Result<Bytes>> Vault::GetPart(DbId db, PartName name) const {
+  const Result<Bytes> named = co_await Get(db, ToString(name));
+  if (named || named.error().kind != ErrorKind::kDamaged) co_return named;
+  NEAP_CO_LET(const Contents contents, co_await List(db));
+  for (const PartName& other : contents.parts) {
+    if (other.file != name.file || other.number != name.number || other == name) continue;
+    const Result<Bytes> copy = co_await Get(db, ToString(other));
+    if (copy || copy.error().kind != ErrorKind::kDamaged) co_return copy;
+  }
+  co_return named;
+}
+
 template <class Object>
 Task<Result<Object>> Vault::GetAs(DbId db, std::string name) const {
   NEAP_CO_LET(const Bytes bytes, co_await Get(db, name));

@@ -61,6 +61,8 @@ class Vault {
   Task<Result<>> PutDrop(DbId db, Drop drop) const;
   // These fail with kDamaged if the object is missing or wrong.
   Task<Result<Bytes>> Get(DbId db, std::string_view name) const;
+  // A copy that was uploaded again, under a later stamp, does as well.
+  Task<Result<Bytes>> GetPart(DbId db, PartName name) const;
   Task<Result<Snapshot>> GetSnapshot(DbId db, SnapshotName name) const;
   Task<Result<Segment>> GetSegment(DbId db, SegmentName name) const;
   Task<Result<Mark>> GetMark(DbId first, MarkName name) const;

@@ -26,6 +26,12 @@ constexpr int kLabelsPerWindow = 4;
 constexpr double kShareOfEvery = 0.75;
 // A restore fetches each segment since the last snapshot.
 constexpr std::size_t kMostSegments = 512;
+// One that the store has lost spoils all that follow. So a sweep looks for them after this many,
+// and after one more for each so many objects that it must list.
+constexpr std::uint64_t kSegmentsPerSweep = 8;
+constexpr std::uint64_t kObjectsPerSegment = 200;
+// For so long a loss is reported, though it has been mended.
+constexpr Duration kLossIsNews = 1h;
 
 Instant FloorOf(const engine::Manifest& manifest) {
   return engine::PurgedThrough(manifest).value_or(Instant::max());
@@ -44,14 +50,9 @@ std::uint64_t Digest(const Snapshot& snapshot) {
 }
 
 bool HasItsParts(const Snapshot& snapshot, const Contents& contents) {
-  const std::vector<FileInfo> files = engine::Files(snapshot.image.manifest);
-  for (std::size_t i = 0; i < files.size(); ++i) {
-    for (PartName part{snapshot.stamps[i], files[i].id}; part.number < CountParts(files[i]);
-         ++part.number) {
-      if (!std::ranges::binary_search(contents.parts, part)) return false;
-    }
-  }
-  return true;
+  return std::ranges::all_of(PartsOf(snapshot), [&](const PartName& part) {
+    return std::ranges::binary_search(contents.parts, part);
+  });
 }
 
 // Whether anything was uploaded for a later snapshot than the newest.
@@ -85,6 +86,20 @@ Shipper::End EndOf(const Contents& contents) {
   return {log.back().end, log.back().end.index, ToString(log.back())};
 }
 
+// What a listing lacks of the newest snapshot that was `known`, and of the log up to `stored`.
+// Empty if nothing. `newest` is absent if it can't be read.
+std::string_view WhatIsLost(const Contents& contents, const std::optional<Snapshot>& newest,
+                            std::uint64_t series, const Stamp& known,
+                            replication::Position stored) {
+  const Stamp listed = contents.snapshots.empty() ? Stamp{} : contents.snapshots.back().stamp;
+  if (known.series == series && listed.position < known.position) return "a snapshot";
+  if (contents.snapshots.empty() || listed.series != series) return "";
+  if (!newest) return "a snapshot";
+  if (!HasItsParts(*newest, contents)) return "a file";
+  // An earlier primary's snapshot may have arrived late, and need not join the log.
+  return listed == known && EndOf(contents).position < stored ? "some of the log" : "";
+}
+
 // Whether the store's log may go on from its end. An earlier primary may have ended it for good.
 Task<Result<bool>> MayGoOn(const Vault& vault, DbId id, const Contents& contents) {
   const std::vector<SegmentName> log = LogAfter(contents, contents.snapshots.back());
@@ -116,6 +131,7 @@ Writer::Writer(Writers& shared, std::shared_ptr<replication::Replica> replica,
       uploader_(shared.uplink, replica_->context().files, holding_.id),
       shipper_(shared.uplink, shared.image_of, *replica_, terms_.series),
       marker_(*replica_, terms_.series),
+      scrubber_(runtime_, shared.scrubs, holding_.id, epoch_),
       hold_(*replica_) {}
 
 bool Writer::Fits(const catalog::Archive& archive) const {
@@ -129,7 +145,7 @@ Instant Writer::TimeOfDay() const {
   return replica_->store().setback().TimeOfDay(database_time);
 }
 
-bool Writer::Based() const {
+bool Writer::Chained() const {
   return base_ && shipper_.end() != nullptr && base_->chain == shipper_.chain() &&
          base_->slots == CountSlots(history().manifest(), record());
 }
@@ -156,6 +172,8 @@ Holding Writer::Report() const {
     if (since) behind = std::max(behind, runtime_.Now() - *since + 1us);
   }
   report.behind = behind;
+  if (report.trouble.empty()) report.trouble = scrubber_.trouble();
+  if (report.trouble.empty()) report.trouble = scrubber_.LossSince(runtime_.Now() - kLossIsNews);
   for (const Duty* duty : {&marking_, &shipping_, &snapshots_}) {
     if (!duty->trouble.empty()) report.trouble = duty->trouble;
   }
@@ -164,6 +182,7 @@ Holding Writer::Report() const {
 
 void Writer::Review(const Vault& vault) {
   replication::Primary& primary = *replica_->primary();
+  NoteFlaws();
   NoteChanges();
   if (!primary.serving()) return uploader_.LetGo();
   const Instant database_time = primary.Now();
@@ -188,6 +207,10 @@ void Writer::Review(const Vault& vault) {
   if (record().partitioning && record().partitioning->created && Based() && Ready(marking_) &&
       (Elapsed(marking_, between_marks / 2) || mark_hurried_ > marking_.done))
     marking_.scope.Spawn(UpdateMark(vault));
+  if (Based()) {
+    scrubber_.Review(vault, record().settings.interval,
+                     {archived_.position, shipper_.end()->position, marker_.newest()});
+  }
   if (!Ready(snapshots_)) return;
   const bool sweep = SweepIsDue(terms, now);
   const bool snapshot = listed_ && SnapshotIsDue(every, database_time);
@@ -216,6 +239,14 @@ void Writer::NoteChanges() {
   Note(unmarked_, record().partition && (!marked_ || last_write > marked_->index), now);
 }
 
+void Writer::NoteFlaws() {
+  const Scrubber::Flaw flaw = scrubber_.TakeFlaw();
+  if (flaw == Scrubber::Flaw::kInChain) ++flaws_;
+  if (flaw != Scrubber::Flaw::kInMark) return;
+  marker_.ForgetNewest();
+  mark_hurried_ = runtime_.Now();
+}
+
 // No purge and no write may wait for the store.
 void Writer::LetFilesGo(Instant database_time) {
   if (replica_->context().condition.disk_low) return uploader_.LetGo();
@@ -233,6 +264,9 @@ bool Writer::Elapsed(const Duty& duty, Duration gap) const {
 
 bool Writer::SweepIsDue(const Terms& terms, Instant now) const {
   if (!listed_ || terms != terms_ || (sweep_again_ && *sweep_again_ <= runtime_.Now())) return true;
+  if (flaws_swept_ != flaws_ || shipper_.segments_shipped() - segments_swept_ >=
+                                    kSegmentsPerSweep + (holding_.objects / kObjectsPerSegment))
+    return true;
   // What is to be erased stays until a mark has passed a clean snapshot.
   if (marked_ != marked_at_sweep_ && holding_.purged_through < terms.erase_before &&
       archived_.floor >= terms.erase_before)
@@ -255,6 +289,9 @@ bool Writer::SnapshotIsDue(Duration every, Instant database_time) const {
 bool Writer::LogIsDue(Duration every) const {
   if (shipper_.end() == nullptr) return false;
   if (hurried_ > shipping_.done || shipped_passwords_ != record().passwords) return true;
+  // After a restart, only the log can show that a flush which changed no file had no writes.
+  if (!changed_ && history().manifest().flushed_index > shipped() && Elapsed(shipping_, every))
+    return true;
   // Writes that have been flushed take memory only for this.
   const auto* const kept = replica_->store().recent().oldest();
   return unshipped_ && (Elapsed(shipping_, Scale(every, kShareOfEvery)) ||
@@ -278,6 +315,8 @@ void Writer::Conclude(Duty& duty, const Result<>& done, Duration every) {
 Task<> Writer::ShipLog(Vault vault) {
   const Result<> done = co_await ShipPresent(vault);
   all_arrived_ = runtime_.Now() + kLatestArrival;
+  // A store that has lost its label may have lost anything.
+  if (!done && done.error().kind == ErrorKind::kDamaged) sweep_again_ = runtime_.Now();
   Conclude(shipping_, done, vault.settings().every);
 }
 
@@ -312,6 +351,8 @@ Task<> Writer::UpdateMark(Vault vault) {
     holding_.marked = *moment;
     if (!holding_.first_marked) holding_.first_marked = *moment;
   }
+  // Someone is waiting, and the partition that was not ready may be so by the next try.
+  if (mark_hurried_ > runtime_.Now() - CatchUp::kLongest) marking_.rest = {};
   Conclude(marking_, moment.map([](Instant) {}), vault.settings().every);
 }
 
@@ -334,6 +375,22 @@ std::optional<Result<Instant>> Writer::CatchUp(const Vault& vault, Uptime asked,
   }
   Review(vault);
   return std::nullopt;
+}
+
+Scrubbed Writer::Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked) {
+  if (epoch != epoch_ || asked > runtime_.Now()) {
+    asked = runtime_.Now();
+    snapshots_.rest_until = {};
+  }
+  scrubber_.Hurry(asked);
+  Review(vault);
+  return {.epoch = epoch_,
+          .asked = asked,
+          .whole = Based() && scrubber_.PassedSince(asked),
+          .progress = scrubber_.objects_read() + (Based() ? 0 : uploader_.parts_uploaded()),
+          .flaws = scrubber_.flaws(),
+          .loss = scrubber_.LossSince(asked),
+          .trouble = Report().trouble};
 }
 
 Result<bool> Writer::CompareMark(std::optional<replication::Position> marked) {
@@ -373,9 +430,13 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   const Terms terms = TermsOf(vault.settings(), record());
   const Uptime began = runtime_.Now();
   const std::optional<replication::Position> marked = marked_;
-  const replication::Position stored = Based() ? shipper_.end()->position : replication::Position{};
+  const replication::Position stored =
+      Chained() ? shipper_.end()->position : replication::Position{};
+  const Stamp known = archived_;
+  const std::uint64_t flaws = flaws_;
+  const std::uint64_t segments = shipper_.segments_shipped();
   NEAP_CO_LET(Swept swept, co_await Sweep(vault, holding_.id, terms, now));
-  const Contents& contents = swept.contents;
+  Contents& contents = swept.contents;
   std::optional<Snapshot> newest;
   if (!contents.snapshots.empty()) {
     archived_ = contents.snapshots.back().stamp;
@@ -387,18 +448,29 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
     if (got && archived_.series == terms.series) newest = *std::move(got);
     shipper_.tally().floor = std::min(shipper_.tally().floor, LogFloor(contents));
   }
+  scrubber_.Strike(contents);
+  const std::string_view lost = WhatIsLost(contents, newest, terms.series, known, stored);
+  if (newest && EndOf(contents).position < stored) NEAP_CO_TRY(co_await ShipAgain(vault, contents));
   bool resumes = newest && !listed_;
   if (resumes && replica_->store().recent().Has(EndOf(contents).position)) {
     NEAP_CO_LET(resumes, co_await MayGoOn(vault, holding_.id, contents));
   }
   if (!Fits(vault.settings())) co_return {};
   archived_digest_.reset();
-  if (newest && HasItsParts(*newest, contents) && EndOf(contents).position >= stored) {
+  if (newest && lost.empty() && EndOf(contents).position >= stored) {
     if (!HasUnfinishedSnapshot(contents)) archived_digest_ = Digest(*newest);
     if (resumes) Resume(contents, *newest);
   } else {
     base_.reset();
   }
+  if (!lost.empty()) {
+    // The scrubber may have named the object.
+    if (flaws == flaws_swept_ || scrubber_.LossSince(last_sweep_).empty())
+      scrubber_.NoteLoss(fmt::format("{} in {}", lost, vault.UrlOf(holding_.id)));
+    swept.holding.newest.reset();
+  }
+  flaws_swept_ = flaws;
+  segments_swept_ = segments;
   uploader_.Adopt(contents, terms.series,
                   newest ? engine::Files(newest->image.manifest) : std::vector<FileInfo>{});
   // The log and the marks have gone on meanwhile.
@@ -416,6 +488,17 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   co_return {};
 }
 
+// Bridges a hole in the store's log, if this replica still has every write since.
+Task<Result<>> Writer::ShipAgain(const Vault& vault, const Contents& contents) {
+  NEAP_CO_LET(const bool may, co_await MayGoOn(vault, holding_.id, contents));
+  const Semaphore::Permit turn = co_await shipper_.AwaitTurn();
+  const replication::RecentLog& log = replica_->store().recent();
+  Shipper::End end = EndOf(contents);
+  if (may && Fits(vault.settings()) && log.Has(end.position) && log.Reaches(end.index))
+    shipper_.Begin(std::move(end));
+  co_return {};
+}
+
 // Goes on with the store's chain, if this replica has every write since its end.
 void Writer::Resume(const Contents& contents, const Snapshot& newest) {
   const replication::RecentLog& log = replica_->store().recent();
@@ -423,9 +506,11 @@ void Writer::Resume(const Contents& contents, const Snapshot& newest) {
   const engine::Manifest& archived = newest.image.manifest;
   Shipper::End end = EndOf(contents);
   if (!log.Has(end.position) || !log.Reaches(end.index)) {
-    // A restart has made it forget. But a flush of any write would have left other files.
+    // A restart has made it forget. Unchanged files show that this is the same log, but not that
+    // nothing was written: what is deleted before its flush leaves no file.
     const std::vector<FileInfo> files = engine::Files(manifest);
     if (LogFloor(contents) != Instant::max() || files != engine::Files(archived) ||
+        manifest.flushed_index > end.index ||
         (files.empty() && manifest.flushed_index != archived.flushed_index))
       return;
     end.index = manifest.flushed_index;
@@ -505,7 +590,8 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
   std::move(unless_stored).Cancel();
 
   if (holding_.purged_through < terms_.erase_before) sweep_again_ = began;
-  if (!Based()) base_ = {chain, position, CountSlots(snapshot.image.manifest, snapshot.record)};
+  scrubber_.SampleShared(snapshot, name.stamp);
+  if (!Chained()) base_ = {chain, position, CountSlots(snapshot.image.manifest, snapshot.record)};
   archived_digest_ = Digest(snapshot);
   archived_ = name.stamp;
   archived_at_ = name.moment;

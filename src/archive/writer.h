@@ -1,10 +1,12 @@
 // archive/writer.h: keeps one database's archive up to date, for one epoch of its primary.
 //
 // It stores nothing itself. It begins from a listing, and sends no request until the database has
-// changed or an object has come due. Writes go as log. A snapshot follows once the files change.
+// changed, or an object or a scrub has come due. Writes go as log. A snapshot follows once the
+// files change, or the store has lost what the last one needs.
 #pragma once
 
 #include "archive/marker.h"
+#include "archive/scrubber.h"
 #include "archive/shipper.h"
 #include "archive/sweep.h"
 #include "archive/write_hold.h"
@@ -18,6 +20,7 @@ struct Writers {
   ImageOf image_of;
   TellTime tell_time;
   Uplink uplink;
+  ScrubTurns scrubs;
   Semaphore snapshots{kAtOnce};
   Semaphore sweeps{kAtOnce};
   std::optional<Uptime> label_renewed;
@@ -44,6 +47,7 @@ class Writer {
   // `asked`.
   [[nodiscard]] std::optional<Result<Instant>> CatchUp(const Vault& vault, Uptime asked,
                                                        std::optional<replication::Position> to);
+  [[nodiscard]] Scrubbed Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked);
   [[nodiscard]] Result<bool> CompareMark(std::optional<replication::Position> marked);
   [[nodiscard]] WriteHold& hold() { return hold_; }
   [[nodiscard]] Result<Held> Release(std::uint64_t caller);
@@ -66,12 +70,15 @@ class Writer {
 
   [[nodiscard]] const replication::History& history() const { return replica_->store().history(); }
   [[nodiscard]] Instant TimeOfDay() const;
-  // Whether what has been shipped can be restored.
-  [[nodiscard]] bool Based() const;
+  // Whether what has been shipped leads on from a snapshot that was stored.
+  [[nodiscard]] bool Chained() const;
+  // Whether it can be restored: that, and no flaw is waiting for a sweep.
+  [[nodiscard]] bool Based() const { return Chained() && flaws_swept_ == flaws_; }
   // The position of a stored snapshot from which on no erasure that has been asked for takes any
   // moment. Absent until there is one.
   [[nodiscard]] std::optional<replication::Position> CleanFrom();
   void NoteChanges();
+  void NoteFlaws();
   void LetFilesGo(Instant database_time);
   [[nodiscard]] bool Ready(const Duty& duty) const;
   [[nodiscard]] bool Elapsed(const Duty& duty, Duration gap) const;
@@ -84,6 +91,7 @@ class Writer {
   Task<> UpdateMark(Vault vault);
   Task<Result<>> ShipPresent(const Vault& vault);
   Task<Result<>> SweepAndAdopt(const Vault& vault, Instant now);
+  Task<Result<>> ShipAgain(const Vault& vault, const Contents& contents);
   void Resume(const Contents& contents, const Snapshot& newest);
   Task<Result<>> WriteSnapshot(const Vault& vault);
   Task<Result<>> Take(engine::Snapshot& taken, Snapshot& snapshot, SnapshotName& name);
@@ -117,6 +125,9 @@ class Writer {
   std::optional<Uptime> hurried_;  // When it was last asked to catch up. Likewise the next.
   std::optional<Uptime> mark_hurried_;
 
+  std::uint64_t flaws_ = 0;  // That the scrubber has found.
+  std::uint64_t flaws_swept_ = 0;
+  std::uint64_t segments_swept_ = 0;
   Uptime last_sweep_;
   std::optional<replication::Position> marked_at_sweep_;
   Uptime all_arrived_;  // Most puts so far will have by then, and so will its predecessor's.
@@ -126,6 +137,7 @@ class Writer {
   Uploader uploader_;
   Shipper shipper_;
   Marker marker_;
+  Scrubber scrubber_;
   WriteHold hold_;
   Duty snapshots_;  // And sweeps.
   Duty shipping_;

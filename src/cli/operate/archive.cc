@@ -305,7 +305,7 @@ void AddArchiveCommands(CLI::App& neap) {
   restore.add_option("--id", site.id, "Which archive, if the key opens several there")
       ->type_name("ID");
   restore.add_flag("--accept-loss", site.accept_loss,
-                   "If a database's newest object is missing, restore the moment that is left");
+                   "If a database's archive is damaged, restore its latest moment that is whole");
   AddTimeoutFlag(restore, site);
 }
 

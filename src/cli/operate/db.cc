@@ -1,4 +1,5 @@
 // cli/operate/db.cc: the `neap db` commands that create, change and erase databases.
+#include "admin/archive_proof.h"
 #include "admin/archiving.h"
 #include "admin/creating.h"
 #include "admin/erasing.h"
@@ -305,9 +306,15 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
     NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
                         options.yes));
   }
+  std::string unsaved = options.archive ? "" : co_await admin::WhyNotRestorable(cluster, records);
+  if (!unsaved.empty()) {
+    unsaved = "the archive may lack some or all of it, and then it can't be restored: " + unsaved;
+    NEAP_CO_TRY(Confirm(fmt::format("drop '{}', though {}", options.name, unsaved), options.yes));
+  }
   NEAP_CO_LET(const auto views, co_await admin::DropPartitions(cluster, records));
   if (options.archive) NEAP_CO_TRY(co_await admin::EraseDroppedFromArchive(cluster, options.name));
   std::string text = fmt::format("{} {}.\n", dropped ? "Already dropped" : "Dropped", options.name);
+  if (!unsaved.empty()) text += fmt::format("But {}.\n", unsaved);
   std::vector<NodeName> left;
   std::vector<NodeName> away;
   admin::Partitions after;
@@ -330,15 +337,18 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
   if (!elsewhere.empty()) text += "Its data may still lie elsewhere:\n";
   for (const std::string& clause : elsewhere.Clauses()) text += "  " + clause + "\n";
   text += elsewhere.OperatorsWord();
-  co_return Outcome{
-      {{"name", options.name}, {"still_held_by", left}, {"elsewhere", ElsewhereJson(elsewhere)}},
-      text,
-      WriteDropReceipt(options, options.receipt, records, views, elsewhere)};
+  co_return Outcome{{{"name", options.name},
+                     {"still_held_by", left},
+                     {"elsewhere", ElsewhereJson(elsewhere)},
+                     {"caution", unsaved.empty() ? Json() : Json(unsaved)}},
+                    text,
+                    WriteDropReceipt(options, options.receipt, records, views, elsewhere)};
 }
 
 Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& options) {
   NEAP_CO_LET(const auto verification, co_await admin::VerifyDatabase(cluster, options.name));
-  const std::vector<std::string>& problems = verification.problems;
+  NEAP_CO_LET(auto problems, co_await admin::VerifyArchived(cluster, options.name));
+  problems.insert(problems.begin(), verification.problems.begin(), verification.problems.end());
   Outcome outcome{{{"name", options.name},
                    {"ok", problems.empty()},
                    {"problems", problems},

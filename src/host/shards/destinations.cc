@@ -140,6 +140,7 @@ Table MakeTable() {
           MeasureReplica, SampleSlots, FindOutcome>(table, kAlone);
   ToOwner<archive::CatchUp, archive::CompareMark, archive::HoldWrites, archive::ReleaseWrites,
           feed::Relay, feed::Inquire, feed::Seal>(table, kAlone);
+  ToOwner<archive::Scrub>(table, kAlone);
 
   ToAll<Forecast, ListSlices, ListClients, WatchTraffic, control::GetCpuUse,
         archive::DescribeArchived>(table);

@@ -23,6 +23,18 @@ bool Bucket::Takes(const std::string& name, const Sent& put) const {
   return !put.reservation || (found != objects.end() && found->second.view() == *put.reservation);
 }
 
+void Bucket::Lose(const std::string& name) {
+  harmed.insert(name);
+  NEAP_CHECK(objects.erase(name) == 1);
+}
+
+void Bucket::Damage(const std::string& name) {
+  harmed.insert(name);
+  std::string bytes(objects.at(name).view());
+  ++bytes[bytes.size() / 2];
+  objects[name] = Bytes(std::move(bytes));
+}
+
 // Once sent, a request is served whatever becomes of its caller.
 template <class Serve>
 Task<std::invoke_result_t<Serve, Bucket&>> ObjectStore::Call(

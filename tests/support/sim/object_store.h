@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct Bucket {
 
   // Whether the put would be stored if it arrived now.
   [[nodiscard]] bool Takes(const std::string& name, const Sent& put) const;
+  // These two harm a stored object behind its users' backs.
+  void Lose(const std::string& name);
+  void Damage(const std::string& name);
 
   std::map<std::string, Bytes> objects;
   std::multimap<std::string, Sent> on_their_way;  // Puts that have yet to arrive.
@@ -31,6 +35,7 @@ struct Bucket {
   bool refuses_credentials = false;
   bool keeps_versions = false;
   std::vector<Bytes> old_versions;
+  std::set<std::string> harmed;
   std::uint64_t requests = 0;  // That reached it.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/archive_proof.h"
 #include "admin/archive_restore.h"
 #include "admin/archiving.h"
 #include "admin/erasing.h"
@@ -11,7 +12,8 @@
 namespace neap::torture {
 namespace {
 
-constexpr double kShare = 0.4;  // Of the trials.
+constexpr double kShare = 0.4;         // Of the trials.
+constexpr double kHarmfulShare = 0.3;  // Of those.
 constexpr Duration kKeep = 10s;
 constexpr int kMostCopies = 2;
 // What docs/promises.md allows a restore's moment, and a time of erasure.
@@ -19,12 +21,17 @@ constexpr Duration kTimeError = 200ms;
 constexpr Duration kCatchUpLimit = 30s;
 constexpr std::string_view kKey = "thirty-two bytes that are no key";
 
-// One database's, by their whole names, but for reservations.
+bool IsDamaged(const sim::Bucket& bucket, const std::pair<const std::string, Bytes>& object) {
+  return bucket.harmed.contains(object.first) &&
+         !archive::Decrypt(kKey, object.first, object.second.view());
+}
+
+// One database's, by their whole names, but for reservations and what the store has spoilt.
 std::map<std::string, Bytes> ObjectsOf(const sim::Bucket& bucket, DbId id) {
   const std::string folder = fmt::format("/{:016x}/", static_cast<std::uint64_t>(id));
   std::map<std::string, Bytes> objects;
   for (const auto& object : bucket.objects) {
-    if (object.first.find(folder) != std::string::npos &&
+    if (object.first.find(folder) != std::string::npos && !IsDamaged(bucket, object) &&
         object.second.size() != io::ObjectStore::kReservationBytes)
       objects.insert(object);
   }
@@ -52,7 +59,8 @@ void Archives::Start() {
                                .late_request_chance = perhaps(0.005)};
   scope_.Spawn(Work());
   scope_.Spawn(DisturbStore());
-  watching_.Spawn(WatchBucket());
+  harms_ = random_.Chance(kHarmfulShare);
+  harms_ ? scope_.Spawn(HarmObjects()) : watching_.Spawn(WatchBucket());
 }
 
 void Archives::Stop() {
@@ -98,6 +106,24 @@ Task<> Archives::DisturbStore() {
   }
 }
 
+// It spares what a rewind may have read back already, since nothing could then mend that.
+Task<> Archives::HarmObjects() {
+  sim::Bucket& bucket = cluster_.bucket;
+  while (true) {
+    co_await io::Sleep(runtime_, random_.Between(0s, 3s));
+    std::vector<std::string> names;
+    for (const catalog::Database& record : cluster_.Records()) {
+      if (record.dropped || (record.name.starts_with(Rewinds::kName) && rewinds_.rewinding()))
+        continue;
+      for (const auto& [name, bytes] : ObjectsOf(bucket, record.id)) names.push_back(name);
+    }
+    if (names.empty()) continue;
+    const std::string& name = names[random_.Below(names.size())];
+    spdlog::warn("FAULT the object store loses or damages {}", name);
+    random_.Chance(0.5) ? bucket.Lose(name) : bucket.Damage(name);
+  }
+}
+
 Task<> Archives::WatchBucket() {
   while (true) {
     co_await io::Sleep(runtime_, 1s);
@@ -131,7 +157,7 @@ Result<> Archives::CheckNewestIsWhole(const Tenant& tenant) const {
 Result<> Archives::CheckGone(const Tenant& tenant, Instant before, std::string_view claim) const {
   const std::vector<std::string> markers = markers_.DeletedBefore(tenant.id, before);
   // What is still on its way counts as there, unless its reservation has gone, which is for good.
-  sim::Bucket bucket{cluster_.bucket.objects};
+  sim::Bucket bucket{.objects = cluster_.bucket.objects, .harmed = cluster_.bucket.harmed};
   for (const auto& [name, put] : cluster_.bucket.on_their_way) {
     if (cluster_.bucket.Takes(name, put)) bucket.objects[name] = put.bytes;
   }
@@ -197,6 +223,19 @@ Task<Result<>> Archives::CheckClaim(const Tenant& tenant) {
   co_return {};
 }
 
+// The first run may find losses, and must mend them.
+Task<Result<>> Archives::Verify(const Tenant& tenant) {
+  const auto verify = [&](Session& session) { return admin::VerifyArchived(session, tenant.name); };
+  NEAP_CO_TRY(co_await desk_.Run("db verify " + tenant.name, verify));
+  NEAP_CO_LET(const auto problems, co_await desk_.Run("db verify " + tenant.name, verify));
+  if (!problems.empty()) co_return admin::NotYet("the archive is not mended\n{}", problems.front());
+  // Marks follow a mended partition by themselves, but not at once.
+  NEAP_CO_TRY(co_await desk_.Run("catch up", [&](Session& session) -> Task<Result<Instant>> {
+    co_return co_await session.Persevere([&] { return admin::ArchivePresent(session, tenant.id); });
+  }));
+  co_return {};
+}
+
 Task<Result<>> Archives::AwaitCaughtUp(const Tenant& tenant) {
   const Uptime began = runtime_.Now();
   NEAP_CO_LET(const catalog::Database record, cluster_.Record(tenant.id));
@@ -217,6 +256,11 @@ Task<Result<>> Archives::Conclude() {
   if (!std::exchange(on_, false)) co_return {};
   const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
   NEAP_CO_TRY(co_await AwaitCaughtUp(tenant));
+  // Before the erasure, which would replace every object.
+  if (harms_ && runtime_.format() >= Format::kV7) {
+    NEAP_CO_TRY(co_await Verify(tenant));
+    NEAP_CO_TRY(co_await Restore(tenant, std::nullopt, true));
+  }
   NEAP_CO_TRY(co_await CheckClaim(tenant));
   NEAP_CO_TRY(co_await Erase(tenant));
   co_return co_await Restore(tenant, std::nullopt, true);

@@ -27,10 +27,12 @@ class Archives {
  private:
   Task<> Work();
   Task<> DisturbStore();
+  Task<> HarmObjects();
   Task<> WatchBucket();
   Task<Result<>> Restore(const Tenant& tenant, std::optional<Instant> at, bool is_present);
   Task<Result<>> Erase(const Tenant& tenant);
   Task<Result<>> CheckClaim(const Tenant& tenant);
+  Task<Result<>> Verify(const Tenant& tenant);
   Task<Result<>> AwaitCaughtUp(const Tenant& tenant);
   [[nodiscard]] Result<> CheckNewestIsWhole(const Tenant& tenant) const;
   [[nodiscard]] Result<> CheckGone(const Tenant& tenant, Instant before,
@@ -45,6 +47,7 @@ class Archives {
   Desk desk_{cluster_};
   Rewinds rewinds_;
   bool wanted_;
+  bool harms_ = false;
   bool on_ = false;
   int copies_ = 0;
   Result<> verdict_;

@@ -12,12 +12,12 @@
 namespace neap::torture {
 namespace {
 
-constexpr const char* kName = "undone";
 constexpr const char* kPassword = "secret";
 constexpr std::uint32_t kKeys = 3;
 constexpr int kMostCopies = 12;
 constexpr Duration kTimeError = 200ms;  // As docs/promises.md allows.
 constexpr Duration kFurthestBack = 4s;
+constexpr Duration kSurelyKept = 8s;  // Less than the archive's --keep.
 constexpr Duration kPatience = 5s;
 constexpr Duration kPause = 500ms;
 constexpr Duration kServeWithin = 30s;
@@ -56,7 +56,9 @@ Task<> Rewinds::Live() {
       std::ignore =
           co_await Restore(cluster_.world().WallTime() - random.Between(0s, kFurthestBack));
     } else {
+      rewinding_ = true;
       std::ignore = co_await Rewind();
+      rewinding_ = false;
     }
   }
 }
@@ -124,7 +126,11 @@ Task<Result<>> Rewinds::Rewind() {
   NEAP_CO_LET(const Numbers now, co_await Read(kName));
   CheckMoment(now, rewound.moment.value_or(to), steps_[first].sent);
 
-  NEAP_CO_LET(const Numbers undone, co_await Restore(rewound.undo_to));
+  const Result<Numbers> restored = co_await Restore(rewound.undo_to);
+  if (!restored && restored.error().kind == ErrorKind::kDamaged &&
+      cluster_.world().WallTime() - rewound.undo_to < kSurelyKept)
+    Note(Fail(ErrorKind::kDamaged, "a rewind can't be undone\n{}", restored.error().message));
+  NEAP_CO_LET(const Numbers undone, restored);
   for (std::size_t number = 0; number < end && !cluster_.clock_has_stepped; ++number) {
     if (steps_[number].acknowledged != Instant::max() && !now.contains(number) &&
         !undone.contains(number))

@@ -14,11 +14,14 @@ namespace neap::torture {
 
 class Rewinds {
  public:
+  static constexpr const char* kName = "undone";
+
   Rewinds(Cluster& cluster, Operator& colleague) : cluster_(cluster), colleague_(colleague) {}
 
   // Once the archive is on.
   void Start() { scope_.Spawn(Live()); }
   void Stop() { scope_.Cancel(); }
+  [[nodiscard]] bool rewinding() const { return rewinding_; }
   // Once the cluster has settled. The database must serve, and all that was made is dropped.
   Task<Result<>> TidyUp();
   [[nodiscard]] const Result<>& verdict() const { return verdict_; }
@@ -48,6 +51,7 @@ class Rewinds {
   Desk desk_{cluster_};
   bool partitioned_ = false;
   bool created_ = false;
+  bool rewinding_ = false;
   int copies_ = 0;
   std::vector<Step> steps_;
   Instant kept_until_ = Instant::max();  // No rewind has gone further back.
