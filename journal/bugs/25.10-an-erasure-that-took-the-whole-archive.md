@@ -11,6 +11,6 @@ So a rewind waits for a clean snapshot. Without that second half, one that came 
 
 **What lost.** Making a rewind wait for the whole erasure. A store that refuses deletes, or has begun to keep versions, would then block the undoing of a mistake.
 
-**What is left.** A drop waits for the store only briefly. If the clean snapshot has not come by then, the erasure wins, and the dropped database can't be restored.
+**What is left.** A drop waits for the store only briefly. If the clean snapshot has not come by then, the erasure wins, and the dropped database can't be restored. It has since learned to [say so and ask](30.120-an-archive-that-was-never-read-back.md).
 
 **The tests.** `Rewind.CanBeUndoneThoughAnErasureIsUnfinished`, `Rewind.WaitsForASnapshotThatAnErasureLeaves` and `ArchivedPartitions.KeepTheirCleanMarksIf...`.

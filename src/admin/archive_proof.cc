@@ -1,5 +1,7 @@
 #include "admin/archive_proof.h"
 
+#include <algorithm>
+
 #include "admin/archive_restore.h"
 #include "admin/archiving.h"
 #include "archive/window.h"
@@ -12,6 +14,8 @@ using catalog::Database;
 
 // Enough for a failover. A store that is down must not hold up a drop.
 constexpr Duration kShortPatience = 8s;
+// The rest of a hold is for the drop itself.
+constexpr Duration kHeldTry = archive::HoldWrites::kLongest * 2 / 3;
 constexpr Duration kPause = 200ms;
 constexpr int kMostMendings = 3;
 // Writers never run out of new objects, so reading them can't count as progress for ever.
@@ -68,6 +72,37 @@ Task<Result<std::vector<std::string>>> Scrub(Cluster& cluster, Partitions partit
   co_return losses;
 }
 
+Task<Result<Partitions>> ReadAll(Cluster& cluster, DbId first) {
+  NEAP_CO_LET(Database record, co_await cluster.catalog().Get(first));
+  co_return co_await ReadPartitions(cluster.catalog(), std::move(record));
+}
+
+// So that no write is acknowledged after the last that is archived.
+Task<Result<>> HoldAndArchive(Cluster& cluster, DbId first) {
+  NEAP_CO_LET(Partitions all, co_await ReadAll(cluster, first));
+  const std::uint64_t caller = cluster.runtime().random().Next();
+  const auto attempt = [&]() -> Task<Result<>> {
+    NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+      const archive::HoldWrites hold{all[i].id, caller, archive::HoldWrites::kLongest};
+      NEAP_CO_TRY(co_await cluster.Call(all[i].config.primary, hold));
+      co_return {};
+    }));
+    NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
+    NEAP_CO_LET(const Partitions now, co_await ReadAll(cluster, first));
+    const auto epoch = [](const Database& one) { return one.config.epoch; };
+    if (std::ranges::equal(now, all, {}, epoch, epoch)) co_return {};
+    co_return NotYet("a primary of {} has changed", all.front().name);
+  };
+  const Result<> archived = co_await io::WithTimeout(cluster.runtime(), kHeldTry, attempt());
+  if (archived) co_return archived;
+  std::ignore = co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+    std::ignore =
+        co_await cluster.Call(all[i].config.primary, archive::ReleaseWrites{all[i].id, caller});
+    co_return {};
+  });
+  co_return archived;
+}
+
 Duration ShortPatience(const Cluster& cluster) {
   return std::min(kShortPatience, cluster.patience());
 }
@@ -82,13 +117,13 @@ ProofOfPresent::ProofOfPresent(Cluster& cluster, const archive::Vault& vault, Da
 
 Task<Result<Instant>> ProofOfPresent::Try() {
   if (needs_mending_) {
-    NEAP_CO_LET(Database first, co_await cluster_.catalog().Get(first_.id));
-    NEAP_CO_LET(Partitions all, co_await ReadPartitions(cluster_.catalog(), std::move(first)));
+    NEAP_CO_LET(Partitions all, co_await ReadAll(cluster_, first_.id));
     NEAP_CO_TRY(co_await Scrub(cluster_, std::move(all), cluster_.patience()));
     read_back_.ForgetDamage();
     needs_mending_ = false;
   }
-  NEAP_CO_LET(const Instant present, co_await ArchivePresent(cluster_, first_.id));
+  NEAP_CO_LET(const Instant present,
+              co_await ArchivePresent(cluster_, first_.id, cluster_.patience() / 2));
   ++readings_;
   const Result<archive::Routes> routes =
       co_await FindRoutes(vault_, first_.id, first_.name, present);
@@ -107,19 +142,18 @@ Task<Result<Instant>> ProofOfPresent::Try() {
                  first_.name, error.message);
 }
 
-Task<std::string> WhyNotRestorable(Cluster& cluster, Partitions partitions) {
+Task<Result<>> PrepareDrop(Cluster& cluster, Partitions partitions) {
   const Database& first = partitions.front();
-  if (!IsArchived(cluster, first) || first.archiving.replaces) co_return "";
+  if (!IsArchived(cluster, first) || first.archiving.replaces) co_return {};
   const Duration patience = ShortPatience(cluster);
   co_await ArchiveLastWrites(cluster, first.id);
-  if (const auto scrubbed = co_await Scrub(cluster, partitions, patience); !scrubbed)
-    co_return scrubbed.error().message;
-  // The present may have been mended, or be waiting for the snapshot that an erasure leaves.
-  for (const Uptime until = cluster.runtime().Now() + (patience / 2);;
+  NEAP_CO_TRY(co_await Scrub(cluster, partitions, patience));
+  for (const Uptime until = cluster.runtime().Now() + patience;;
        co_await io::Sleep(cluster.runtime(), kPause)) {
-    const Result<Instant> present = co_await ArchivePresent(cluster, first.id);
-    if (present) co_return "";
-    if (cluster.runtime().Now() >= until) co_return present.error().message;
+    // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
+    Result<> archived = (co_await ArchivePresent(cluster, first.id, patience)).map([](Instant) {});
+    if (archived) archived = co_await HoldAndArchive(cluster, first.id);
+    if (archived || cluster.runtime().Now() >= until) co_return archived;
   }
 }
 

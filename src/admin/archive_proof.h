@@ -30,8 +30,9 @@ class ProofOfPresent {
 
 // The hosts do the reading for these two, and upload again what the store has lost.
 
-// Empty if a drop could be undone from the archive, or is not meant to be.
-Task<std::string> WhyNotRestorable(Cluster& cluster, Partitions partitions);
+// Fails unless a drop that follows at once can be undone from the archive, or is not meant to be.
+// On success its writers wait, for HoldWrites::kLongest at most.
+Task<Result<>> PrepareDrop(Cluster& cluster, Partitions partitions);
 // What was wrong with the archive of that database, or could not be checked.
 Task<Result<std::vector<std::string>>> VerifyArchived(Cluster& cluster, std::string name);
 

@@ -336,11 +336,12 @@ Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name) {
   });
 }
 
-Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first) {
+Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first, Duration longer) {
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(first));
   if (record.dropped) co_return Fail(ErrorKind::kNotFound, "'{}' has been dropped", record.name);
-  co_return co_await cluster.Call(record.config.primary, archive::CatchUp{first},
-                                  archive::CatchUp::kLongest + kQuickCall);
+  if (cluster.runtime().format() < Format::kV7) longer = {};
+  co_return co_await cluster.Call(record.config.primary, archive::CatchUp{first, {}, longer},
+                                  archive::CatchUp::kLongest + longer + kQuickCall);
 }
 
 Task<> ArchiveLastWrites(Cluster& cluster, DbId first) {

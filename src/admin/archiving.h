@@ -62,7 +62,8 @@ Task<Result<>> EraseFromArchive(Cluster& cluster, DbId id, Instant before);
 Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name);
 
 // One try at having a whole database archived up to now. Returns a moment that stands for that.
-Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first);
+// Each try begins afresh, so a slow store needs one that may take `longer`.
+Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first, Duration longer = {});
 // Before a drop or a split, after which the last writes could not be restored. It does not wait
 // long.
 Task<> ArchiveLastWrites(Cluster& cluster, DbId first);

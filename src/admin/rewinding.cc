@@ -80,7 +80,7 @@ class Rewinding {
     const DbId copy = restored.copy.record.id;
     // Or else the loss of the site would now be the loss of the database.
     Result<> decided = (co_await cluster_.Persevere([&] {
-                         return ArchivePresent(cluster_, copy);
+                         return ArchivePresent(cluster_, copy, cluster_.patience() / 2);
                        })).map([](Instant) {});
     if (decided) decided = co_await cluster_.Persevere([&] { return Decide(copy); });
     const bool refused = !decided && decided.error().kind == ErrorKind::kInvalid;
@@ -100,8 +100,10 @@ class Rewinding {
   Task<Result<archive::Routes>> Plan(Instant to) {
     const std::string_view left_out = archive::WhyLeftOut(vault_.settings(), original_);
     Result<Instant> present = Fail(ErrorKind::kInvalid, "{}", left_out);
-    if (left_out.empty())
-      present = co_await cluster_.Persevere([&] { return ArchivePresent(cluster_, original_.id); });
+    if (left_out.empty()) {
+      present = co_await cluster_.Persevere(
+          [&] { return ArchivePresent(cluster_, original_.id, cluster_.patience() / 2); });
+    }
     if (!present) {
       co_return Fail(present.error().kind,
                      "'{}' was not rewound, since its present can't be archived: {}",

@@ -68,10 +68,13 @@ struct TryArchive {
 // moment that stands for that. With `to`, it need only be possible to restore it to there.
 struct CatchUp {
   static constexpr rpc::Type kType = 154;
+  static constexpr std::size_t kFieldsInV6 = 2;
   static constexpr Duration kLongest = 5s;
   using Reply = Instant;
   DbId id{};
   std::optional<replication::Position> to;
+  // From format 7. It waits this much longer while a slow store is all that it waits for.
+  Duration longer{};
 };
 
 struct Scrubbed {

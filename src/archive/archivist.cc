@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "archive/newest.h"
-#include "base/units.h"
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
 #include "catalog/replacing.h"
@@ -221,12 +220,12 @@ Task<Result<Instant>> Archivist::Answer(CatchUp request) {
     NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
     NEAP_CO_LET(const Vault vault, Open(settings_.value_or(catalog::Archive{})));
     if (auto outcome = writer->CatchUp(vault, asked, request.to)) co_return *std::move(outcome);
-    if (context_.runtime.Now() - asked >= CatchUp::kLongest) {
-      const std::string trouble = writer->Report().trouble;
-      co_return Fail(ErrorKind::kUnavailable, "{}",
-                     trouble.empty() ? fmt::format("it is uploading, and its host has sent {}",
-                                                   FormatSize(shared_.uplink.uploaded_bytes))
-                                     : trouble);
+    if (const Duration over = context_.runtime.Now() - asked - CatchUp::kLongest; over >= 0s) {
+      const std::string obstacle = writer->Obstacle();
+      if (!obstacle.empty() || over >= request.longer) {
+        co_return Fail(ErrorKind::kUnavailable, "{}",
+                       obstacle.empty() ? "the store is slow to take its log" : obstacle);
+      }
     }
     co_await io::Sleep(context_.runtime, kCatchUpPause);
   }

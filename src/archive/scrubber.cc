@@ -85,6 +85,10 @@ void Scrubber::NoteLoss(std::string_view what) {
     spdlog::warn("database {:016x}: {}", static_cast<std::uint64_t>(db_), loss_);
 }
 
+void Scrubber::NoteSound(std::string name) {
+  if (pass_->sound.insert(std::move(name)).second) ++objects_read_;
+}
+
 // Only a pass can tell whether a part that has gone is still needed.
 Task<> Scrubber::Sample(Vault vault, PartName part) {
   const Semaphore::Permit turn = co_await turns_.paced.Acquire();
@@ -94,6 +98,7 @@ Task<> Scrubber::Sample(Vault vault, PartName part) {
 
 Task<> Scrubber::Run(Vault vault, Believed believed) {
   Result<Flaw> flaw = (co_await vault.CheckLabel()).map([] { return Flaw::kNone; });
+  if (flaw) NoteSound("label");
   if (flaw && believed.mark) flaw = co_await CheckMark(vault, *believed.mark);
   if (flaw == Flaw::kNone) flaw = co_await CheckChain(vault, believed);
   trouble_ = flaw ? "" : flaw.error().message;
@@ -127,6 +132,7 @@ Task<Result<Scrubber::Flaw>> Scrubber::CheckMark(const Vault& vault, MarkName ma
 Task<Result<Scrubber::Flaw>> Scrubber::CheckChain(const Vault& vault, Believed believed) {
   for (Unreadable unreadable;;) {
     NEAP_CO_LET(const Contents contents, co_await vault.List(db_));
+    NoteSound("listing");
     if (contents.snapshots.empty()) co_return Flaw::kInChain;
     const SnapshotName& newest = contents.snapshots.back();
     const std::vector<SegmentName> log = LogAfter(contents, newest);
@@ -136,6 +142,7 @@ Task<Result<Scrubber::Flaw>> Scrubber::CheckChain(const Vault& vault, Believed b
     const Result<Snapshot> snapshot = co_await vault.GetSnapshot(db_, newest);
     if (!snapshot && snapshot.error().kind == ErrorKind::kDamaged) co_return Flaw::kInChain;
     NEAP_CO_TRY(snapshot);
+    NoteSound("snapshot");
 
     std::vector<std::string> unread;
     std::string lost;
@@ -169,8 +176,11 @@ Task<Result<>> Scrubber::Read(const Vault& vault, std::vector<std::string> names
     const Semaphore::Permit turn = co_await (hurried ? turns_.hurried : turns_.paced).Acquire();
     const Result<Bytes> bytes = co_await vault.Get(db_, names[i]);
     if (!bytes && bytes.error().kind != ErrorKind::kDamaged) co_return Failure(bytes.error());
-    ++objects_read_;
-    (bytes ? pass_->sound : unreadable).insert(names[i]);
+    if (bytes) {
+      NoteSound(names[i]);
+    } else {
+      unreadable.insert(names[i]);
+    }
     co_return {};
   };
   co_return co_await ForEach(names.size(), hurried ? ScrubTurns::kHurriedAtOnce : 1, read);

@@ -60,6 +60,7 @@ class Scrubber {
   };
   using Unreadable = std::set<std::string>;
 
+  void NoteSound(std::string name);
   Task<> Sample(Vault vault, PartName part);
   Task<> Run(Vault vault, Believed believed);
   Task<Result<Flaw>> CheckMark(const Vault& vault, MarkName mark);

@@ -78,9 +78,11 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
     const Bytes contents = co_await io::Crunch(
         replica_.context().runtime, size_bytes,
         [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
-    const Result<> put = co_await vault.Put(replica_.record().id, ToString(name), [&] {
-      return OnceConfirmed(contents, name.stamp.floor);
-    });
+    Result<> put = co_await vault.Put(replica_.record().id, ToString(name),
+                                      [&] { return OnceConfirmed(contents, name.stamp.floor); });
+    // An earlier try has stored the same writes, with the record and the clock of its own time.
+    if (!put && put.error().kind == ErrorKind::kDamaged)
+      put = (co_await vault.GetSegment(replica_.record().id, name)).map([](const Segment&) {});
     // A damaged object has its name, so the chain can't go on this way.
     if (!put && put.error().kind == ErrorKind::kDamaged) end_.index = kBroken;
     NEAP_CO_TRY(put);
@@ -106,12 +108,16 @@ Task<LogIndex> Shipper::Gather(LogIndex through, Segment& segment) {
   co_return reached;
 }
 
-// This commits the writes. It also shows that no successor has had them erased.
-Task<Result<Bytes>> Shipper::OnceConfirmed(Bytes contents, Instant floor) {
+Task<Result<>> Shipper::Confirm() {
   if (!Leads()) co_return Deposed();
   const auto nothing = [](engine::Engine&) -> Task<Result<>> { co_return {}; };
   NEAP_CO_LET(const replication::Served served, co_await replica_.primary()->Use(nothing));
   if (served != replication::Served::kDone) co_return Deposed();
+  co_return {};
+}
+
+Task<Result<Bytes>> Shipper::OnceConfirmed(Bytes contents, Instant floor) {
+  NEAP_CO_TRY(co_await Confirm());
   if (floor < replica_.record().archiving.erase_before)
     co_return Fail(ErrorKind::kNotFound, "some of its log was erased before it was archived");
   co_return contents;

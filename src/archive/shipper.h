@@ -41,6 +41,10 @@ class Shipper {
   // day. It returns early if the chain breaks.
   Task<Result<>> Ship(const Vault& vault, LogIndex through, Instant moment);
 
+  // Whether it still leads, and so no successor has had anything erased, or listed the folder. Ask
+  // between reserving an object and filling it. This also commits the writes so far.
+  Task<Result<>> Confirm();
+
   // What it has sent, or tried to. The caller resets it.
   struct Tally {
     Instant floor = Instant::max();

@@ -96,8 +96,9 @@ Task<Result<>> Uploader::UploadFile(const Vault& vault, FileInfo file, Duration 
       std::ignore = co_await files_.Verify(db_, file);  // Which has a damaged copy repaired.
       part = Fail(ErrorKind::kDamaged, "a file was damaged when it was read for the archive");
     }
-    // Nothing can have been claimed of a file that this host still has.
+    // Nothing can have been claimed of a file that a primary still has.
     const auto unless_purged = [&]() -> Task<Result<Bytes>> {
+      NEAP_CO_TRY(co_await confirm_());
       co_return files_.Find(db_, file.id) ? part : Purged();
     };
     Result<> stored = part.map([](const Bytes&) {});

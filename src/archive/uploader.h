@@ -21,8 +21,11 @@ struct Uplink {
 
 class Uploader {
  public:
-  Uploader(Uplink& uplink, files::FileStore& files, DbId db)
-      : uplink_(uplink), files_(files), db_(db) {}
+  // See Shipper::Confirm.
+  using Confirm = std::function<Task<Result<>>()>;
+
+  Uploader(Uplink& uplink, files::FileStore& files, DbId db, Confirm confirm)
+      : uplink_(uplink), files_(files), db_(db), confirm_(std::move(confirm)) {}
 
   // Goes on from the parts that the store has. `of_newest` are the files of its newest snapshot.
   void Adopt(const Contents& contents, std::uint64_t series,
@@ -52,6 +55,7 @@ class Uploader {
   Uplink& uplink_;
   files::FileStore& files_;
   DbId db_;
+  Confirm confirm_;
   std::map<FileId, Progress> progress_;
   std::map<FileId, Kept> kept_;
   std::uint64_t parts_uploaded_ = 0;

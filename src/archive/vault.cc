@@ -152,7 +152,10 @@ Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
     NEAP_CO_LET(Bytes note, co_await contents());
     co_return co_await PutAt(path, std::move(note));
   }
+  bool swept = false;
   co_return co_await Retry([&]() -> Task<Result<>> {
+    // A folder that has been erased should not get even a reservation again.
+    if (swept) NEAP_CO_TRY(co_await contents());
     NEAP_CO_LET(const auto reservation, co_await Store().Reserve(path));
     NEAP_CO_LET(Bytes bytes, co_await contents());
     if (!reservation) {
@@ -162,8 +165,8 @@ Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
     }
     NEAP_CO_LET(bytes, co_await Seal(path, std::move(bytes)));
     Result<> filled = co_await Store().Fill(path, *reservation, std::move(bytes));
-    if (!filled && filled.error().kind == ErrorKind::kNotFound)
-      filled.error().kind = ErrorKind::kUnavailable;
+    swept = !filled && filled.error().kind == ErrorKind::kNotFound;
+    if (swept) filled.error().kind = ErrorKind::kUnavailable;
     co_return filled;
   });
 }

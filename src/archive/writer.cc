@@ -128,7 +128,8 @@ Writer::Writer(Writers& shared, std::shared_ptr<replication::Replica> replica,
       holding_{record().id},
       shipped_passwords_(record().passwords),
       all_arrived_(runtime_.Now() + kLatestArrival),
-      uploader_(shared.uplink, replica_->context().files, holding_.id),
+      uploader_(shared.uplink, replica_->context().files, holding_.id,
+                [this] { return shipper_.Confirm(); }),
       shipper_(shared.uplink, shared.image_of, *replica_, terms_.series),
       marker_(*replica_, terms_.series),
       scrubber_(runtime_, shared.scrubs, holding_.id, epoch_),
@@ -172,12 +173,23 @@ Holding Writer::Report() const {
     if (since) behind = std::max(behind, runtime_.Now() - *since + 1us);
   }
   report.behind = behind;
+  if (std::string failure = WhyFailing(); !failure.empty()) report.trouble = std::move(failure);
   if (report.trouble.empty()) report.trouble = scrubber_.trouble();
   if (report.trouble.empty()) report.trouble = scrubber_.LossSince(runtime_.Now() - kLossIsNews);
-  for (const Duty* duty : {&marking_, &shipping_, &snapshots_}) {
-    if (!duty->trouble.empty()) report.trouble = duty->trouble;
-  }
   return report;
+}
+
+std::string Writer::WhyFailing() const {
+  for (const Duty* duty : {&snapshots_, &shipping_, &marking_}) {
+    if (!duty->trouble.empty()) return duty->trouble;
+  }
+  return "";
+}
+
+std::string Writer::Obstacle() const {
+  if (std::string failure = WhyFailing(); !failure.empty()) return failure;
+  if (Based() && clean_.floor >= record().archiving.erase_before) return "";
+  return fmt::format("it is uploading, and has sent {} parts of files", uploader_.parts_uploaded());
 }
 
 void Writer::Review(const Vault& vault) {
@@ -582,6 +594,8 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
     }
   }
   const auto encode = [&]() -> Task<Result<Bytes>> {
+    // A successor that had not seen it would go on from the last, and this would hide its log.
+    NEAP_CO_TRY(co_await shipper_.Confirm());
     if (record().dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
     co_return Bytes(Encode(snapshot));
   };

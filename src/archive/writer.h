@@ -47,6 +47,8 @@ class Writer {
   // `asked`.
   [[nodiscard]] std::optional<Result<Instant>> CatchUp(const Vault& vault, Uptime asked,
                                                        std::optional<replication::Position> to);
+  // What keeps it from catching up. Empty if it only waits for the store to take its log or a mark.
+  [[nodiscard]] std::string Obstacle() const;
   [[nodiscard]] Scrubbed Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked);
   [[nodiscard]] Result<bool> CompareMark(std::optional<replication::Position> marked);
   [[nodiscard]] WriteHold& hold() { return hold_; }
@@ -77,6 +79,7 @@ class Writer {
   // The position of a stored snapshot from which on no erasure that has been asked for takes any
   // moment. Absent until there is one.
   [[nodiscard]] std::optional<replication::Position> CleanFrom();
+  [[nodiscard]] std::string WhyFailing() const;
   void NoteChanges();
   void NoteFlaws();
   void LetFilesGo(Instant database_time);

@@ -1,4 +1,6 @@
 // A store that loses and damages objects, while the hosts are sound.
+#include <absl/strings/numbers.h>
+
 #include "admin/archive_proof.h"
 #include "admin/rewinding.h"
 #include "admin/site_restore.h"
@@ -98,7 +100,7 @@ TEST_P(HarmedArchive, IsMendedBeforeARewindDestroysThePresent) {
 
 TEST_P(HarmedArchive, IsMendedBeforeADrop) {
   Inflict(GetParam());
-  EXPECT_EQ(world().Run(admin::WhyNotRestorable(admin(), {Record()})), "");
+  Must(admin::PrepareDrop(admin(), {Record()}));
   Must(admin::DropDatabase(admin(), kDb));
   EXPECT_EQ(CountAt(std::nullopt), "3");
 }
@@ -176,8 +178,32 @@ TEST_F(Chained, ADropIsToldThatAnErasureLeavesNothingToRestore) {
   Must(admin::PurgeDatabase(admin(), "acme", true));
   Change([now = world().WallTime()](auto& record) { record.archiving.erase_before = now; });
   const Duration began = world().elapsed();
-  EXPECT_THAT(world().Run(admin::WhyNotRestorable(admin(), {Record()})), HasSubstr("is full"));
+  EXPECT_THAT(world().Run(admin::PrepareDrop(admin(), {Record()})).error().message,
+              HasSubstr("is full"));
   EXPECT_LT(world().elapsed() - began, 15s);
+}
+
+// Bug 31.20.
+TEST_F(Chained, ADropWaitsForANewPrimaryAndLetsNoLaterWriteIn) {
+  Must(admin::SetArchive(admin(), {.every = 1h}));
+  int acknowledged = 3;
+  sim::Machine& tenant = world().AddMachine("tenant");
+  tenant.Spawn([](Rig& rig, io::Runtime& runtime, int& count) -> Task<> {
+    for (;; co_await io::Sleep(runtime, 5ms)) {
+      std::vector<std::string> increment{"INCR", "count"};
+      const std::string reply = co_await rig.Send(3, std::move(increment));
+      if (int value = 0; absl::SimpleAtoi(reply, &value)) count = value;
+    }
+  }(*this, tenant.runtime(), acknowledged));
+  world().RunFor(3s);
+  Must(admin::MoveDatabase(admin(), "acme", "host-1"));
+  Must(admin::PrepareDrop(admin(), {Record()}));
+  world().RunFor(100ms);
+  const int last = acknowledged;
+  Must(admin::DropDatabase(admin(), kDb));
+  tenant.Kill();
+  EXPECT_GT(last, 100);
+  EXPECT_EQ(CountAt(std::nullopt), std::to_string(last));
 }
 
 TEST_F(Chained, PartitionsAndTheirMarkAreMendedToo) {
@@ -191,7 +217,7 @@ TEST_F(Chained, PartitionsAndTheirMarkAreMendedToo) {
   }
   for (const std::string& name : names) bucket.Damage(name);
   const admin::Partitions all = Must(admin::FindPartitions(admin(), "acme"));
-  EXPECT_EQ(world().Run(admin::WhyNotRestorable(admin(), all)), "");
+  Must(admin::PrepareDrop(admin(), all));
   Must(admin::DropPartitions(admin(), all));
   EXPECT_EQ(CountAt(std::nullopt), "4");
 }

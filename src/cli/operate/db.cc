@@ -306,9 +306,12 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
     NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
                         options.yes));
   }
-  std::string unsaved = options.archive ? "" : co_await admin::WhyNotRestorable(cluster, records);
-  if (!unsaved.empty()) {
-    unsaved = "the archive may lack some or all of it, and then it can't be restored: " + unsaved;
+  Result<> prepared;
+  if (!options.archive) prepared = co_await admin::PrepareDrop(cluster, records);
+  std::string unsaved;
+  if (!prepared) {
+    unsaved = "the archive may lack some or all of it, and then it can't be restored: " +
+              prepared.error().message;
     NEAP_CO_TRY(Confirm(fmt::format("drop '{}', though {}", options.name, unsaved), options.yes));
   }
   NEAP_CO_LET(const auto views, co_await admin::DropPartitions(cluster, records));

@@ -1,0 +1,96 @@
+// Uploads that a slow store lets other events overtake.
+#include "admin/archive_proof.h"
+#include "tests/archive/rig.h"
+
+namespace neap::archive {
+namespace {
+
+using testing::IsEmpty;
+
+// The primary has a way of its own to the store.
+struct SlowPrimary : testing::Test, Rig {
+  SlowPrimary() {
+    RewriteSeldom();
+    machine(0).Kill();
+    host::Options options = OptionsOf(0);
+    options.open_store = [this](const catalog::ArchiveStore&) {
+      const auto opened = std::make_shared<sim::ObjectStore>(machine(0).runtime(), bucket);
+      store = opened.get();
+      return opened;
+    };
+    options.memory_bytes = 64 * kMiB;
+    Start(0, std::move(options));
+    Must(admin::MoveDatabase(admin(), "acme", "host-0"));
+    Must(admin::ChangeDatabase(admin(), "acme", {{.compression = Compression::kNone}}));
+    Fill(0, kKeys, "first");
+    NEAP_CHECK(TurnOn());
+    Must(admin::SetArchive(admin(), {.keep = 100h}));
+    world().RunFor(5min);
+  }
+
+  void CutOffOnceItSends(const std::string& kind) {
+    store->conditions().latency = {20s, 21s};
+    Fill(0, kKeys, "second");
+    Must(replica(0).primary()->engine()->Flush());
+    const auto sent = [&](const auto& put) { return put.first.find(kind) != std::string::npos; };
+    ASSERT_TRUE(
+        world().RunUntil([&] { return std::ranges::any_of(bucket.on_their_way, sent); }, 1h));
+    CutOff(0);
+    sim::World::Cut(machine(0), desk());
+    world().RunFor(3s);
+  }
+
+  sim::ObjectStore* store = nullptr;
+};
+
+// Bug 31.21.
+TEST_F(SlowPrimary, ThatIsDeposedUploadsNothingThatWasErased) {
+  CutOffOnceItSends("/file-");
+  Must(admin::DropDatabase(admin(), kDb));
+  Must(admin::EraseDroppedFromArchive(admin(), "acme"));
+  for (int i = 0; i < 300; ++i, world().RunFor(1s)) {
+    ASSERT_THAT(Objects("file"), IsEmpty());
+    ASSERT_THAT(Objects("snapshot"), IsEmpty());
+  }
+}
+
+// Bug 31.25. Its successor goes on from an earlier snapshot, whose log that one would hide.
+TEST_F(SlowPrimary, NorASnapshotThatItsSuccessorHasNotSeen) {
+  const std::uint64_t epoch = Record().config.epoch;
+  const auto of_that_epoch = [&] { return Objects(fmt::format("snapshot-{:x}-", epoch)).size(); };
+  const std::size_t before = of_that_epoch();
+  CutOffOnceItSends("/newest-log");
+  world().RunFor(10min);
+  EXPECT_EQ(of_that_epoch(), before);
+}
+
+// Bug 31.22. The segment stops at its limit of size, so each try has the same name.
+TEST_F(SlowPrimary, GoesOnPastASegmentWhoseAnswerWasLost) {
+  bucket.down = true;
+  for (int i = 0; i < 10; ++i) Do(0, {"SET", fmt::format("large-{}", i), std::string(kMiB, 'x')});
+  const Instant written = world().WallTime();
+  const std::size_t before = Objects("log").size();
+  world().RunFor(1min);
+  bucket.down = false;
+  bucket.delays = "/log-";
+  bucket.delay = 1ms;
+  ASSERT_TRUE(world().RunUntil([&] { return Objects("log").size() > before; }));
+  bucket.down = true;
+  Must(admin::ChangeDatabase(admin(), "acme", {{.max_bytes = kGiB}}));
+  world().RunFor(1min);
+  bucket.down = false;
+  world().RunFor(1min);
+  ExpectRestores(written, "first");
+}
+
+// Bugs 30.88 and 31.20. Shipping takes longer than a primary usually waits for.
+TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
+  store->conditions().latency = {740ms, 750ms};
+  Fill(0, kKeys, "second");
+  Must(admin::PrepareDrop(admin(), {Record()}));
+  Must(admin::DropDatabase(admin(), kDb));
+  ExpectRestores(std::nullopt, "second");
+}
+
+}  // namespace
+}  // namespace neap::archive
