@@ -28,13 +28,12 @@ struct SlowPrimary : testing::Test, Rig {
     world().RunFor(5min);
   }
 
-  void CutOffOnceItSends(const std::string& kind) {
+  // While it uploads its next snapshot.
+  void CutOffOnce(const std::function<bool()>& condition) {
     store->conditions().latency = {20s, 21s};
     Fill(0, kKeys, "second");
     Must(replica(0).primary()->engine()->Flush());
-    const auto sent = [&](const auto& put) { return put.first.find(kind) != std::string::npos; };
-    ASSERT_TRUE(
-        world().RunUntil([&] { return std::ranges::any_of(bucket.on_their_way, sent); }, 1h));
+    ASSERT_TRUE(world().RunUntil(condition, 1h));
     CutOff(0);
     sim::World::Cut(machine(0), desk());
     world().RunFor(3s);
@@ -45,7 +44,10 @@ struct SlowPrimary : testing::Test, Rig {
 
 // Bug 31.21.
 TEST_F(SlowPrimary, ThatIsDeposedUploadsNothingThatWasErased) {
-  CutOffOnceItSends("/file-");
+  const auto of_file = [](const auto& put) {
+    return put.first.find("/file-") != std::string::npos;
+  };
+  CutOffOnce([&] { return std::ranges::any_of(bucket.on_their_way, of_file); });
   Must(admin::DropDatabase(admin(), kDb));
   Must(admin::EraseDroppedFromArchive(admin(), "acme"));
   for (int i = 0; i < 300; ++i, world().RunFor(1s)) {
@@ -59,7 +61,9 @@ TEST_F(SlowPrimary, NorASnapshotThatItsSuccessorHasNotSeen) {
   const std::uint64_t epoch = Record().config.epoch;
   const auto of_that_epoch = [&] { return Objects(fmt::format("snapshot-{:x}-", epoch)).size(); };
   const std::size_t before = of_that_epoch();
-  CutOffOnceItSends("/newest-log");
+  // Its log is then stored up to the snapshot.
+  const auto of_log = [&] { return Objects("log").size(); };
+  CutOffOnce([&, stored = of_log()] { return of_log() == stored + 2; });
   world().RunFor(10min);
   EXPECT_EQ(of_that_epoch(), before);
 }
