@@ -138,6 +138,7 @@ void AddListing(Holding& holding, Holding listed, bool is_archived) {
     listed.purged_through = std::min(listed.purged_through, *listed.newest);
   if (holding.behind) {
     listed.behind = holding.behind;
+    listed.unsure = holding.unsure;
     listed.purged_through = std::min(listed.purged_through, holding.purged_through);
     if (listed.trouble.empty()) listed.trouble = holding.trouble;
   }

@@ -14,6 +14,9 @@ namespace neap::archive {
 
 // What the archive has of one database.
 struct Holding {
+  static constexpr std::size_t kFieldsInV6 = 11;
+  static constexpr bool kAdvisory = true;
+
   DbId id{};
   // By the database's time. It is Instant::max() if no object has any data.
   Instant purged_through = purge::kUnknown;
@@ -29,6 +32,8 @@ struct Holding {
   // From its primary: the age of the oldest change that can't be restored, or zero.
   std::optional<Duration> behind;
   std::string trouble;
+  // Its primary has yet to learn what earlier ones stored, so it may be further behind.
+  bool unsure = false;
 
   [[nodiscard]] bool empty() const { return purged_through == Instant::max() && snapshots == 0; }
 };

@@ -60,7 +60,8 @@ Lag Archivist::lag() const {
     Holding holding = writer.Report();
     const Duration age = holding.behind.value_or(0s);
     lag.oldest_change = std::max(lag.oldest_change, age);
-    lag.behind += age > (2 * settings_->every) + kSlack ? 1 : 0;
+    const bool stuck_unsure = holding.unsure && !holding.trouble.empty();
+    lag.behind += age > (2 * settings_->every) + kSlack || stuck_unsure ? 1 : 0;
     lag.late += writer.late() ? 1 : 0;
     if (lag.trouble.empty()) lag.trouble = std::move(holding.trouble);
   }

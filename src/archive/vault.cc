@@ -157,6 +157,12 @@ Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
     // A folder that has been erased should not get even a reservation again.
     if (swept) NEAP_CO_TRY(co_await contents());
     NEAP_CO_LET(const auto reservation, co_await Store().Reserve(path));
+    // A folder that was unmounted since the last check has taken the reservation on the host's
+    // disk.
+    if (settings_.store.url.starts_with('/')) {
+      const Result<> label = co_await CheckLabel();
+      if (!label) co_return Fail(ErrorKind::kInvalid, "{}", label.error().message);
+    }
     NEAP_CO_LET(Bytes bytes, co_await contents());
     if (!reservation) {
       NEAP_CO_LET(const Bytes stored, co_await GetAt(path));

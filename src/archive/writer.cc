@@ -36,12 +36,15 @@ Instant FloorOf(const engine::Manifest& manifest) {
   return engine::PurgedThrough(manifest).value_or(Instant::max());
 }
 
-// Of all that a restore would bring back.
+// These two are of all that a restore would bring back.
+std::uint64_t Digest(const catalog::Database& record) {
+  return Checksum(record.name + Encode(record.settings) + Encode(record.passwords) +
+                  Encode(record.wanted.size()) + Encode(record.live_import.has_value()));
+}
+
 std::uint64_t Digest(const engine::Manifest& manifest, const catalog::Database& record) {
-  return Checksum(Encode(engine::Files(manifest)) + Encode(FloorOf(manifest)) + record.name +
-                  Encode(record.settings) + Encode(record.passwords) +
-                  Encode(record.wanted.size()) + Encode(record.live_import.has_value()) +
-                  Encode(CountSlots(manifest, record)));
+  return Checksum(Encode(engine::Files(manifest)) + Encode(FloorOf(manifest)) +
+                  Encode(Digest(record)) + Encode(CountSlots(manifest, record)));
 }
 
 std::uint64_t Digest(const Snapshot& snapshot) {
@@ -106,10 +109,12 @@ Holding Writer::Report() const {
     report.purged_through = std::min(report.purged_through, kept->oldest);
   report.purged_through = std::min(report.purged_through, shipper_.tally().floor);
   Duration behind{};
-  for (const std::optional<Uptime>& since : {Based() ? unshipped_ : changed_, unmarked_}) {
+  for (const std::optional<Uptime>& since :
+       {Based() ? unshipped_ : changed_, unmarked_, unrecorded_}) {
     if (since) behind = std::max(behind, runtime_.Now() - *since + 1us);
   }
   report.behind = behind;
+  report.unsure = !listed_ || (record().partition && holding_.marked && !marked_);
   if (std::string failure = WhyFailing(); !failure.empty()) report.trouble = std::move(failure);
   if (report.trouble.empty()) report.trouble = scrubber_.trouble();
   if (report.trouble.empty()) report.trouble = scrubber_.LossSince(runtime_.Now() - kLossIsNews);
@@ -167,11 +172,25 @@ void Writer::Review(const Vault& vault) {
     snapshots_.scope.Spawn(Work(vault, sweep ? std::optional(now) : std::nullopt, snapshot));
 }
 
+Uptime Writer::UptimeAt(Instant time) const {
+  return runtime_.Now() - std::max(TimeOfDay() - time, Duration::zero());
+}
+
+std::optional<Uptime> Writer::FirstWriteAfter(LogIndex index) const {
+  const replication::RecentLog& log = replica_->store().recent();
+  if (!log.Reaches(index) || index > history().last().index) return std::nullopt;
+  std::vector<replication::LoggedWrite> first;
+  log.Read(index, history().last().index, 1, first);
+  if (first.empty()) return std::nullopt;
+  return UptimeAt(replica_->store().setback().TimeOfDay(first.front().entry.time));
+}
+
 void Writer::NoteChanges() {
   const engine::Manifest& manifest = history().manifest();
   if (const std::pair version(manifest.edits, record().version); digested_ != version) {
     digested_ = version;
     digest_ = Digest(manifest, record());
+    record_digest_ = Digest(record());
     floor_ = FloorOf(manifest);
   }
   const Uptime now = runtime_.Now();
@@ -185,6 +204,7 @@ void Writer::NoteChanges() {
        now);
   if (!Based() && unshipped_) changed_ = std::min(changed_, unshipped_);
   Note(unshipped_, shipper_.end() != nullptr && last_write > shipped(), now);
+  Note(unrecorded_, record_digest_ != stored_record_digest_, now);
   Note(unmarked_, record().partition && (!marked_ || last_write > marked_->index), now);
 }
 
@@ -283,10 +303,12 @@ Task<Result<>> Writer::ShipPresent(const Vault& vault) {
   const LogIndex last = history().last().index;
   if (last == shipped()) co_return Deposed();
   auto passwords = record().passwords;
+  const std::uint64_t record_digest = Digest(record());
   NEAP_CO_TRY(co_await shipper_.Ship(vault, last, moment));
   if (shipped() != last) co_return {};
   shipping_.done = unshipped_ = began;
   shipped_passwords_ = std::move(passwords);
+  stored_record_digest_ = record_digest;
   if (Based()) holding_.newest = moment;
   NoteChanges();
   co_return {};
@@ -343,7 +365,16 @@ Scrubbed Writer::Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked) {
 }
 
 Result<bool> Writer::CompareMark(std::optional<replication::Position> marked) {
-  if (std::exchange(marked_, marked) != marked) unmarked_.reset();
+  // A mark is stored long after it is cut, if the store is slow.
+  if (std::exchange(marked_, marked) != marked && marked) {
+    if (const std::optional<Uptime> first = FirstWriteAfter(marked->index)) {
+      unmarked_ = first;
+    } else if (cut_ && cut_->first == marked) {
+      unmarked_ = cut_->second;
+    } else if (holding_.marked) {
+      unmarked_ = UptimeAt(*holding_.marked);
+    }
+  }
   NoteChanges();
   if (!Based()) return Fail(ErrorKind::kUnavailable, "it has yet to upload a snapshot");
   if (!replica_->primary()->serving()) return Deposed();
@@ -354,6 +385,7 @@ Result<Held> Writer::Release(std::uint64_t caller) {
   const bool held = hold_.Holds(caller);
   hold_.Release(caller);
   if (!held) return Fail(ErrorKind::kUnavailable, "it could not hold its writes for long enough");
+  cut_ = {history().last(), runtime_.Now()};
   return Held{TimeOfDay(), history().last(), CountSlots(history().manifest(), record())};
 }
 
@@ -412,6 +444,15 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   } else {
     base_.reset();
   }
+  // What an earlier primary left unarchived is as old as it was then.
+  if (!listed_ && newest) {
+    stored_record_digest_ = Digest(newest->record);
+    if (Chained()) {
+      unshipped_ = FirstWriteAfter(shipped());
+    } else if (swept.holding.newest) {
+      changed_ = UptimeAt(*swept.holding.newest);
+    }
+  }
   if (!lost.empty()) {
     // The scrubber may have named the object.
     if (flaws == flaws_swept_ || scrubber_.LossSince(last_sweep_).empty())
@@ -428,6 +469,7 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   holding_ = std::move(swept.holding);
   terms_ = terms;
   listed_ = true;
+  NoteChanges();
   last_sweep_ = began;
   marked_at_sweep_ = marked;
   doubt_ = holding_.trouble.empty() ? 0s : std::min((2 * doubt_) + kLeastGap, kLatestArrival);
@@ -495,6 +537,7 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
   Snapshot snapshot;
   SnapshotName name;
   NEAP_CO_TRY(co_await Take(taken, snapshot, name));
+  const Uptime taken_at = runtime_.Now();
   const replication::Position position = name.stamp.position;
   holding_.purged_through = std::min(holding_.purged_through, name.stamp.floor);
 
@@ -544,6 +587,7 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
   scrubber_.SampleShared(snapshot, name.stamp);
   if (!Chained()) base_ = {chain, position, CountSlots(snapshot.image.manifest, snapshot.record)};
   archived_digest_ = Digest(snapshot);
+  if (shipping_.done < taken_at) stored_record_digest_ = Digest(snapshot.record);
   archived_ = name.stamp;
   archived_at_ = name.moment;
   changed_ = snapshots_.done = began;

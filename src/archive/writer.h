@@ -80,6 +80,10 @@ class Writer {
   // moment. Absent until there is one.
   [[nodiscard]] std::optional<replication::Position> CleanFrom();
   [[nodiscard]] std::string WhyFailing() const;
+  // When that time of day was.
+  [[nodiscard]] Uptime UptimeAt(Instant time) const;
+  // When the first write after that entry was made. Absent if it has none, or has let that go.
+  [[nodiscard]] std::optional<Uptime> FirstWriteAfter(LogIndex index) const;
   void NoteChanges();
   void NoteFlaws();
   void LetFilesGo(Instant database_time);
@@ -124,7 +128,11 @@ class Writer {
   std::vector<catalog::PasswordHash> shipped_passwords_;
   std::optional<Uptime> unshipped_;  // Since when it has had such a write. Likewise the next.
   std::optional<Uptime> unmarked_;
+  std::optional<Uptime> unrecorded_;  // Since when the store has had an older record.
+  std::uint64_t record_digest_ = 0;
+  std::uint64_t stored_record_digest_ = 0;
   std::optional<replication::Position> marked_;
+  std::optional<std::pair<replication::Position, Uptime>> cut_;  // For the last mark.
   std::optional<Uptime> hurried_;  // When it was last asked to catch up. Likewise the next.
   std::optional<Uptime> mark_hurried_;
 

@@ -1,7 +1,9 @@
 #include "insight/archive.h"
 
 #include <algorithm>
+#include <set>
 
+#include "archive/window.h"
 #include "catalog/partitions.h"
 
 namespace neap::insight {
@@ -18,6 +20,16 @@ archive::Lag ArchiveLag(const admin::Survey& survey) {
       all.trouble = fmt::format("{}: {}", host.node.name, lag.trouble);
   }
   return all;
+}
+
+std::size_t CountUnreported(const admin::Survey& survey) {
+  if (!survey.settings.archive) return 0;
+  std::set<DbId> unreported;
+  for (const admin::DatabaseView& view : survey.databases) {
+    if (!view.serving() && archive::WhyLeftOut(*survey.settings.archive, view.record).empty())
+      unreported.insert(WholeId(view.record));
+  }
+  return unreported.size();
 }
 
 std::optional<Finding> CheckCredentials(const catalog::Archive& archive) {

@@ -12,6 +12,9 @@ namespace neap::insight {
 // Over the hosts that answered.
 [[nodiscard]] archive::Lag ArchiveLag(const admin::Survey& survey);
 
+// The databases that are archived, and that this leaves out, since no primary serves them.
+[[nodiscard]] std::size_t CountUnreported(const admin::Survey& survey);
+
 // Of credentials that will expire.
 [[nodiscard]] std::optional<Finding> CheckCredentials(const catalog::Archive& archive);
 

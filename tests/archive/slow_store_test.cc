@@ -96,5 +96,22 @@ TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   ExpectRestores(std::nullopt, "second");
 }
 
+// Bug 30.103. The empty folder beneath a mount takes whatever it is given.
+TEST(ArchiveInAFolder, GetsNoDataOnceItIsUnmounted) {
+  Rig rig;
+  rig.RewriteSeldom();
+  rig.Fill(0, Rig::kKeys, "first");
+  ASSERT_TRUE(rig.TurnOn("/mount"));
+  std::map<std::string, Bytes>& objects = rig.other_bucket.objects;
+  const auto of_file = [](const auto& one) {
+    return one.first.find("/file-") != std::string::npos;
+  };
+  ASSERT_TRUE(rig.world().RunUntil([&] { return std::ranges::any_of(objects, of_file); }));
+  objects.clear();
+  rig.world().RunFor(1min);
+  for (const auto& object : objects)
+    EXPECT_FALSE(of_file(object) && object.second.size() > io::ObjectStore::kReservationBytes);
+}
+
 }  // namespace
 }  // namespace neap::archive

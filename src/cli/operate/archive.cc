@@ -167,6 +167,7 @@ void AddUpPartitions(const std::vector<catalog::Database>& records, admin::Holdi
     }
     whole.snapshots += part.snapshots;
     whole.behind = whole.behind && part.behind ? std::max(whole.behind, part.behind) : std::nullopt;
+    whole.unsure = whole.unsure || part.unsure;
     if (whole.trouble.empty()) whole.trouble = part.trouble;
   }
 }
@@ -197,6 +198,8 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
     const std::string left_out(archive::WhyLeftOut(archive, record));
     std::string note = left_out.empty() ? "" : "not archived, since " + left_out;
     if (left_out.empty() && !holding.behind) note = "no primary is archiving it";
+    if (holding.unsure && holding.behind) note = "its primary has yet to learn what the store has";
+    const std::optional<Duration> behind = holding.unsure ? std::nullopt : holding.behind;
     if (!holding.trouble.empty()) note += (note.empty() ? "" : "; ") + holding.trouble;
     databases.push_back({{"name", record.name},
                          {"archived", left_out.empty()},
@@ -204,10 +207,10 @@ Task<Result<Outcome>> Show(admin::Cluster& cluster, const OperatingOptions& /*op
                          {"snapshots", holding.snapshots},
                          {"oldest", TimeJson(holding.oldest)},
                          {"newest", TimeJson(holding.newest)},
-                         {"behind_s", holding.behind ? Json(ToSeconds(*holding.behind)) : Json()},
+                         {"behind_s", behind ? Json(ToSeconds(*behind)) : Json()},
                          {"note", note}});
     table.Add({record.name, std::to_string(holding.snapshots), text(holding.oldest),
-               text(holding.newest), holding.behind ? FormatDuration(*holding.behind) : "-", note});
+               text(holding.newest), behind ? FormatDuration(*behind) : "-", note});
   }
   outcome.json["databases"] = std::move(databases);
   outcome.text += "\n" + table.Text();

@@ -88,13 +88,14 @@ std::string CatalogClause(const Health& health) {
                      FormatSize(largest.quota_bytes));
 }
 
-std::string ArchiveClause(const archive::Lag& lag, bool on) {
+std::string ArchiveClause(const archive::Lag& lag, std::size_t unknown, bool on) {
   std::vector<std::string> clauses;
   if (!on) clauses.emplace_back("off");
   if (lag.behind > 0) {
     clauses.push_back(
         fmt::format("{} behind, by up to {}", lag.behind, FormatDuration(lag.oldest_change)));
   }
+  if (unknown > 0) clauses.push_back(fmt::format("unknown for {} with no primary", unknown));
   if (lag.late > 0) clauses.push_back(fmt::format("{} late in erasing", lag.late));
   if (!lag.trouble.empty()) clauses.push_back(lag.trouble);
   return clauses.empty() ? "keeping up" : fmt::to_string(fmt::join(clauses, "; "));
@@ -105,12 +106,11 @@ Json AddArchive(Table& table, const admin::Survey& survey) {
   if (!survey.settings.archive) return {};
   const archive::Lag lag = insight::ArchiveLag(survey);
   const bool on = !survey.settings.archive->state.off_since;
-  table.Add({"Archive", ArchiveClause(lag, on)});
-  return {{"on", on},
-          {"behind", lag.behind},
-          {"lag_s", ToSeconds(lag.oldest_change)},
-          {"late", lag.late},
-          {"trouble", lag.trouble}};
+  const std::size_t unknown = insight::CountUnreported(survey);
+  table.Add({"Archive", ArchiveClause(lag, unknown, on)});
+  return {{"on", on},           {"behind", lag.behind},
+          {"unknown", unknown}, {"lag_s", ToSeconds(lag.oldest_change)},
+          {"late", lag.late},   {"trouble", lag.trouble}};
 }
 
 Json MembersJson(const Health& health) {
