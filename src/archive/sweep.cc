@@ -22,6 +22,9 @@ class Marks {
 
   [[nodiscard]] const std::vector<MarkName>& all() const { return contents_.marks; }
 
+  // The one that DeleteDue failed at, if it was missing or damaged.
+  [[nodiscard]] const std::optional<MarkName>& unreadable() const { return unreadable_; }
+
   // Deletes those that are due, and returns how much of the partition is, given that
   // each mark that is left must stay whole.
   Task<Result<Due>> DeleteDue(const Contents& own, Terms terms, Instant now) {
@@ -56,7 +59,9 @@ class Marks {
     Found found{all().size()};
     for (std::size_t low = 0; low < found.number;) {
       const std::size_t tried = low == 0 ? 0 : (low + found.number) / 2;
-      NEAP_CO_LET(const Mark mark, co_await vault_.GetMark(first_, all()[tried]));
+      Result<Mark> read = co_await vault_.GetMark(first_, all()[tried]);
+      if (!read && read.error().kind == ErrorKind::kDamaged) unreadable_ = all()[tried];
+      NEAP_CO_LET(const Mark mark, std::move(read));
       if (mark.PositionOf(own_) >= least) {
         found = {tried, mark.PositionOf(own_)};
       } else {
@@ -74,22 +79,38 @@ class Marks {
   DbId first_;
   DbId own_;
   Contents contents_;
+  std::optional<MarkName> unreadable_;
 };
 
-// Another partition's sweep may delete a mark that this one has listed.
+// Another partition's sweep may delete a mark that this one has listed. One that is damaged leads
+// to no moment either, and must hold up no erasure. A later sweep deletes it when its time comes.
 Task<Result<Due>> SweepMarks(const Vault& vault, DbId first, const Contents& contents, Terms terms,
                              Instant now, Holding& holding) {
-  constexpr int kTries = 3;
-  for (int tries = 1;; ++tries) {
+  for (std::set<MarkName> unreadable;;) {
     NEAP_CO_LET(Contents listed, co_await vault.ListMarks(first));
+    std::erase_if(listed.marks, [&](const MarkName& one) { return unreadable.contains(one); });
     Marks marks(vault, first, holding.id, std::move(listed));
     Result<Due> due = co_await marks.DeleteDue(contents, terms, now);
-    if (!due && due.error().kind == ErrorKind::kDamaged && tries < kTries) continue;
+    if (const std::optional<MarkName>& failed = marks.unreadable()) {
+      // Under another key they would all seem damaged.
+      if (unreadable.empty()) NEAP_CO_TRY(co_await vault.CheckLabel());
+      unreadable.insert(*failed);
+      continue;
+    }
     if (!marks.all().empty()) {
       holding.first_marked = marks.all().front().moment;
       holding.marked = marks.all().back().moment;
     }
     co_return due;
+  }
+}
+
+// What only a damaged snapshot needs is of no use, and must not outstay its deadline.
+Task<Result<Snapshot>> OldestReadable(const Vault& vault, DbId db, const Contents& contents) {
+  for (const SnapshotName* name = contents.snapshots.data();; ++name) {
+    Result<Snapshot> read = co_await vault.GetSnapshot(db, *name);
+    if (read || read.error().kind != ErrorKind::kDamaged || name == &contents.snapshots.back())
+      co_return read;
   }
 }
 
@@ -110,7 +131,7 @@ Task<Result<>> DeleteDue(const Vault& vault, Contents& contents, Terms terms, In
     NEAP_CO_TRY(co_await vault.Delete(db, TakePartsThrough(contents, terms.series)));
   }
   if (contents.snapshots.empty()) co_return {};
-  NEAP_CO_LET(const Snapshot oldest, co_await vault.GetSnapshot(db, contents.snapshots.front()));
+  NEAP_CO_LET(const Snapshot oldest, co_await OldestReadable(vault, db, contents));
   // Moments from before its first split need no mark.
   if (terms.first_partition && CountSlots(oldest.image.manifest, oldest.record) == kHashSlots)
     holding.first_marked =

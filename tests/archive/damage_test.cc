@@ -14,6 +14,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 struct Harm {
   std::string kind;  // Of object.
@@ -220,6 +221,27 @@ TEST_F(Chained, PartitionsAndTheirMarkAreMendedToo) {
   Must(admin::PrepareDrop(admin(), all));
   Must(admin::DropPartitions(admin(), all));
   EXPECT_EQ(CountAt(std::nullopt), "4");
+}
+
+// Bug 31.60.
+TEST_F(Chained, ADamagedSnapshotHoldsUpNoErasure) {
+  bucket.Damage(Objects("snapshot").front());
+  EXPECT_THAT(Unreached(), Not(HasSubstr("is damaged")));
+  EXPECT_EQ(CountAt(std::nullopt), "3");
+}
+
+TEST_F(Chained, NorDoDamagedMarks) {
+  Must(admin::ChangePartitions(admin(), "acme", {.count = 2}));
+  Fill(3, kKeys, "secret");
+  Increment();
+  Fill(3, kKeys, "first");
+  Increment();
+  for (const std::string& name : Objects("marks/")) bucket.Damage(name);
+  admin::Purge purge = Must(admin::PurgeDatabase(admin(), "acme", true));
+  Must(admin::PurgeArchive(admin(), purge));
+  EXPECT_EQ(CountAt(std::nullopt), "5");
+  for (const std::string& name : bucket.harmed) bucket.objects.erase(name);
+  EXPECT_FALSE(Archived("secret"));
 }
 
 // Bug 30.45.

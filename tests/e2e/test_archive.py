@@ -163,6 +163,21 @@ def test_a_rewind_goes_between_two_writes_from_before_a_kill_and_is_undone(clust
     assert cluster.redis("acme", survivor).keys() == [b"later"]
 
 
+def test_a_damaged_object_is_mended_and_a_drop_says_if_it_cannot_be_undone(cluster, tmp_path):
+    cluster.create("acme")
+    cluster.redis("acme").set("key", "value")
+    folder = tmp_path / "archive"
+    cluster.run("archive", "set", "--to", folder, "--key-file", tmp_path / "key")
+    archived(cluster, "acme", 0)
+    [part] = folder.glob("*/*/file-*")
+    part.write_bytes(part.read_bytes()[:-1])
+    assert "1 problem" in refusal("db", "verify", "acme", env=cluster.environment)
+    assert cluster.json("db", "verify", "acme")["ok"]
+
+    folder.rename(tmp_path / "away")
+    assert "can't be restored" in cluster.json("db", "drop", "acme", "--yes")["caution"]
+
+
 def test_a_restore_that_was_cut_off_is_finished_after_a_later_snapshot(cluster, tmp_path):
     """Bug 15.100. The repeat says the same if the first run had already finished."""
     tenant = cluster.create("acme", "--compression", "none")
