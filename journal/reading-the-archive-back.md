@@ -43,4 +43,4 @@ These are counted from the code, not timed.
 - Only the newest moment is scrubbed, and only while the database has a primary.
 - A drop archives the writes that came during its scrub, but does not read them back.
 - Before format 7, a drop and `db verify` can't ask for a scrub, and a rewind that finds damage refuses.
-- A drop's hold is in the primaries' memory only. One that fails over between the last check and the drop can take a write that is not archived.
+- A drop's hold is in the primaries' memory only, and lasts 15 s. If one fails over just before the drop, or etcd stalls for that long, a write can be taken that is not archived.
