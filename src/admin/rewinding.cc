@@ -7,8 +7,10 @@
 #include "admin/creating_partitions.h"
 #include "admin/erasing.h"
 #include "admin/inheritance.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "archive/window.h"
+#include "catalog/forerunners.h"
 #include "catalog/replacing.h"
 #include "control/partition_keeper.h"
 
@@ -149,6 +151,7 @@ class Rewinding {
     NEAP_CO_TRY(StillThere(first));
     // This leaves little to upload and to read back while writers wait.
     NEAP_CO_TRY(co_await undo_.Try());
+    NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
@@ -207,22 +210,45 @@ class Rewinding {
     control::MarkDropped(dropped, cluster_.runtime().WallTime());
     dropped.archiving.state.off_since = std::max(present, first.created) + 1us;
     dropped.archiving.replaced_by = copy;
-    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    const bool claims = cluster_.runtime().format() >= Format::kV7;
+    if (claims) NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy,
+                                 [&](const Database& replacement) -> Result<> {
+                                   NEAP_TRY(check(replacement));
+                                   if (!claims || replacement.archiving.claim ==
+                                                      catalog::NameClaim{first.name, first.version})
+                                     return {};
+                                   return NotYet("the record of {} has just changed", first.name);
+                                 });
+  }
+
+  // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.
+  Task<Result<>> StoreClaim(DbId copy, const Database& dropped,
+                            std::function<Result<>(const Database&)> check) {
+    const auto claim = [&](Database& record) {
+      ClaimName(record, dropped, forerunners_);
+      return check(record);
+    };
+    NEAP_CO_LET(Database claimant, co_await cluster_.catalog().Update(copy, claim));
+    co_return co_await AwaitStored(cluster_, std::move(claimant));
   }
 
   Cluster& cluster_;
   archive::Vault vault_;
   Database original_;
   ProofOfPresent undo_{cluster_, vault_, original_};
-  std::vector<Database> bearers_;  // It, and those that it has replaced since the moment.
+  std::vector<Database> bearers_;      // It, and those that it has replaced since the moment.
+  std::vector<Database> forerunners_;  // All that it has replaced.
 };
 
 }  // namespace
 
 Task<Result<Rewound>> Rewind(Cluster& cluster, archive::OpenStore open_store, std::string name,
                              Instant to, AskOperator ask) {
+  const Result<Database> last =
+      co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
+  if (last && last->archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, *last);
   NEAP_CO_LET(Database original, co_await cluster.FindLatest(std::move(name)));
-  if (original.archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, original);
   NEAP_CO_TRY(StillThere(original));
   if (original.origin || original.live_import || original.archiving.replaces ||
       PartitionNumber(original) > 0) {
