@@ -33,12 +33,17 @@ class Shipper {
   // Tells this chain from earlier ones.
   [[nodiscard]] std::uint64_t chain() const { return chain_; }
   void Begin(End end);
+  [[nodiscard]] std::uint64_t segments_shipped() const { return segments_shipped_; }
 
   // Those below need it. Whoever takes a snapshot holds it, so that a segment ends just there.
   Task<Semaphore::Permit> AwaitTurn() { return turn_.Acquire(); }
   // Ships the log up to an entry of this epoch, which has all that was acknowledged by that time of
   // day. It returns early if the chain breaks.
   Task<Result<>> Ship(const Vault& vault, LogIndex through, Instant moment);
+
+  // Whether it still leads, and so no successor has had anything erased, or listed the folder. Ask
+  // between reserving an object and filling it. This also commits the writes so far.
+  Task<Result<>> Confirm();
 
   // What it has sent, or tried to. The caller resets it.
   struct Tally {
@@ -60,6 +65,7 @@ class Shipper {
   std::uint64_t epoch_;
   std::uint64_t series_;
   std::uint64_t chain_ = 0;
+  std::uint64_t segments_shipped_ = 0;
   End end_;
   Tally tally_;
   Semaphore turn_{1};

@@ -21,8 +21,11 @@ struct Uplink {
 
 class Uploader {
  public:
-  Uploader(Uplink& uplink, files::FileStore& files, DbId db)
-      : uplink_(uplink), files_(files), db_(db) {}
+  // See Shipper::Confirm.
+  using Confirm = std::function<Task<Result<>>()>;
+
+  Uploader(Uplink& uplink, files::FileStore& files, DbId db, Confirm confirm)
+      : uplink_(uplink), files_(files), db_(db), confirm_(std::move(confirm)) {}
 
   // Goes on from the parts that the store has. `of_newest` are the files of its newest snapshot.
   void Adopt(const Contents& contents, std::uint64_t series,
@@ -34,6 +37,7 @@ class Uploader {
                                           Stamp stamp, Duration interval);
   // No longer keeps files on the disk that may have something that was deleted before this.
   void LetGo(Instant deleted_before = Instant::max());
+  [[nodiscard]] std::uint64_t parts_uploaded() const { return parts_uploaded_; }
 
  private:
   struct Progress {
@@ -51,8 +55,10 @@ class Uploader {
   Uplink& uplink_;
   files::FileStore& files_;
   DbId db_;
+  Confirm confirm_;
   std::map<FileId, Progress> progress_;
   std::map<FileId, Kept> kept_;
+  std::uint64_t parts_uploaded_ = 0;
 };
 
 }  // namespace neap::archive
