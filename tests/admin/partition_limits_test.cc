@@ -84,6 +84,18 @@ TEST_F(PartitionLimits, FastWritesToOneSlotAreRefusedOnlyAtTheLimitOfTheWhole) {
   EXPECT_LT(stored, 1.25 * kLimit);
 }
 
+// Bug 30.28. A write that can't grow a key may still store more, and be refused at the share.
+TEST_F(PartitionLimits, MessagesMayTakeMoreThanTheFirstPartitionsShare) {
+  constexpr std::uint64_t kLimit = 16 * kMiB;
+  CreateWith(kLimit, 0);
+  ASSERT_EQ(tenants_[1].Do({"SUBSCRIBE", "news"}), "[subscribe news 1]");
+  const std::string text(32 * kKiB, 't');
+  for (std::uint64_t sent = 0; sent < kLimit * 3 / 4; sent += text.size(), world.RunFor(5ms)) {
+    ASSERT_EQ(tenants_[0].Do({"PUBLISH", "news", text}), "1") << sent;
+    ASSERT_EQ(tenants_[1].Receive(), "[message news " + text + "]");
+  }
+}
+
 // Bug 27.80. Only files get writes refused, and each partition took what came during its flush.
 TEST_F(PartitionLimits, AFloodFromSlotToSlotGetsNoFurtherPastTheLimitThanWithNoPartitions) {
   constexpr std::uint64_t kLimit = 8 * kMiB;

@@ -26,7 +26,8 @@ class LimitShares {
   Task<Result<Duration>> Spend(const catalog::Database& record, std::uint32_t operations);
   // Counts operations that turned out to be worth more than were spent.
   void NoteDemand(DbId id, std::uint64_t operations);
-  // Before a write that may grow: gets it more of the limit on bytes, if its share is used up.
+  // Gets it more of the limit on bytes, if its share is used up. Call it before any write: one that
+  // can't grow a key, such as PUBLISH or LMOVE, may be refused too.
   Task<> MakeRoom(DbId id);
 
  private:

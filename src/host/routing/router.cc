@@ -557,7 +557,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
     if (record.partition) tab.set_partition(id);
     const std::uint64_t per_s = record.settings.max_operations_per_s;
-    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.grows;
+    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.writes;
     Result<Duration> wait;
     if (record.partition && per_s > 0) {
       wait = co_await limit_shares_.Spend(record, batch.operations);
