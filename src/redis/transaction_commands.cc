@@ -11,6 +11,13 @@ void Multi(Session& session, Args /*args*/) {
   session.reply().Ok();
 }
 
+// Of a block that did not run: whether its reply is a null, as in Redis, or else an error.
+bool GotNull(const Session& session) {
+  std::string null;
+  Writer(null, session.profile.protocol).NullArray();
+  return session.out.view().ends_with(null);
+}
+
 Task<> Exec(Session& session, Args /*args*/) {
   if (!session.block) co_return session.reply().Error("ERR EXEC without MULTI");
   FailedBlock failed = std::exchange(session.failed_block, {});
@@ -34,7 +41,10 @@ Task<> Exec(Session& session, Args /*args*/) {
       failed = {session.block->digest, std::move(session.watches)};
     }
     // What the client has sent after this would go to the wrong family.
-    if (!footer && session.profile.family != session.block->before.family) session.quitting = true;
+    if (session.profile.family != session.block->before.family &&
+        (!footer || (footer->aborted && !GotNull(session)))) {
+      session.quitting = true;
+    }
     if (footer && !footer->aborted) session.block.reset();
   }
   session.Discard();

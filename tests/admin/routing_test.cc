@@ -223,6 +223,32 @@ TEST_F(RoutingTest, WhatAnyPartitionPublishesIsHeardOnceIfItCommits) {
   EXPECT_EQ(subscriber.Receive(1s), "(silence)");
 }
 
+// Bug 30.23.
+TEST_F(RoutingTest, NoCommandRunsAfterARefusedBlockThatWouldHaveChangedTheFamily) {
+  CreateRequest request = Big();
+  request.names = {"two"};
+  request.families = {"first", "second"};
+  ASSERT_EQ(Create(request), "");
+  const std::string key = KeyIn(2);
+  const auto select_and_set = [&](host::Tenant& tenant, const std::string& other) {
+    const Words replies = Pipe(tenant, {{"MULTI"},
+                                        {"SELECT", "1"},
+                                        {"SET", key, "v"},
+                                        {"SET", other, "v"},
+                                        {"EXEC"},
+                                        {"SET", "next", "v"}});
+    return Words(replies.end() - 2, replies.end());
+  };
+  host::Tenant refused = Connect(0, "two");
+  EXPECT_THAT(select_and_set(refused, KeyIn(3)), ElementsAre(StartsWith("-CROSSSLOT"), "(closed)"));
+  EXPECT_EQ(Do(0, {"GET", "next"}, "two"), "(nil)");
+
+  // As in Redis, a null leaves the connection open.
+  host::Tenant overtaken = Connect(0, "two");
+  ASSERT_THAT(Pipe(overtaken, {{"WATCH", key}, {"SET", key, "w"}}), testing::Each("OK"));
+  EXPECT_THAT(select_and_set(overtaken, key), ElementsAre("(nil)", "OK"));
+}
+
 TEST_F(RoutingTest, SlotsThatNobodyServesFailOnlyTheirOwnCommands) {
   const Partitions records = Records();
   const std::string key = KeyIn(2);
