@@ -29,6 +29,7 @@ Task<> Attempt::AwaitPut(const Vigil& vigil) {
 
 void Attempt::WaitOn(const Vigil& vigil, Role role, std::optional<std::string_view> target) {
   Lines::Client client{HashesOf(vigil.family, vigil.keys), role};
+  if (!vigil.keys.empty()) client.slot = SlotOf(vigil.keys.front());
   std::optional<Lines::Consumer> consumer;
   if (target && role == Role::kTaker) client.destination = HashOf(vigil.family, *target);
   if (target && role == Role::kConsumer) consumer = {vigil.keys, HashOf(vigil.family, *target)};

@@ -152,6 +152,7 @@ struct Engine::Parts {
   Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
+  std::optional<CededLines> ceded_lines;
   Scope absorbing;
 };
 
@@ -163,11 +164,7 @@ Engine::~Engine() = default;
 
 void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(writes); }
 
-void Engine::TakeUpLines(LinesCopy& copy) {
-  const bool first = parts_->context.journal.last().epoch <= 1 && !parts_->sleepers.has_waiters();
-  if (first) copy.SetClient(Lines::kAbsentees, nullptr);
-  parts_->sleepers.TakeUp(copy);
-}
+void Engine::TakeUpLines(LinesCopy& copy) { parts_->sleepers.TakeUp(copy); }
 
 void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
 
@@ -217,7 +214,10 @@ void Engine::OnEdit(const Edit& edit) {
   parts.census.YieldToPurge();
   if (edit.cession || edit.shared_through) {
     parts.census.OnSlotsChanged();
-    parts.sleepers.EndVigils();
+    // The lines have yet to hear of an entry that the memtable is still taking in.
+    const bool known = edit.cession && !parts.memtables.behind();
+    parts.ceded_lines = known ? parts.sleepers.LinesIn(edit.cession->slots) : std::nullopt;
+    parts.sleepers.RecallAll();
   }
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
@@ -499,6 +499,8 @@ Task<Result<Snapshot>> Engine::Cede(Cession cession) {
 }
 
 bool Engine::ceding() const { return parts_->context.manifest.cession.has_value(); }
+
+std::optional<CededLines> Engine::ceded_lines() const { return parts_->ceded_lines; }
 
 Task<Semaphore::Permit> Engine::HoldWrites() { co_return co_await parts_->writers.Acquire(); }
 

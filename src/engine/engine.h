@@ -23,6 +23,7 @@
 
 namespace neap::engine {
 
+struct CededLines;
 class LinesCopy;
 class Memtable;
 
@@ -121,6 +122,8 @@ class Engine {
   // until Settings::first_slots has none of them.
   Task<Result<Snapshot>> Cede(Cession cession);
   [[nodiscard]] bool ceding() const;
+  // Who waited for those slots' keys. Absent if it was another primary that gave them up.
+  [[nodiscard]] std::optional<CededLines> ceded_lines() const;
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
   // finds none. With no `mend`, there is no other copy.
   Task<Result<Salvaged>> Salvage(std::vector<FileId> files, Mend mend = nullptr);

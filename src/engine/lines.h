@@ -43,10 +43,14 @@ class LinesCopy;
 class Lines {
  public:
   struct Client {
+    static constexpr bool kAdvisory = true;
+    static constexpr std::size_t kFieldsInV6 = 4;
+
     std::vector<KeyHash> keys;
     Role role = Role::kTaker;
     std::optional<KeyHash> destination;
-    bool at_primary = false;  // It is connected to the primary's own host.
+    bool at_primary = false;       // It is connected to the primary's own host.
+    std::optional<HashSlot> slot;  // Of its first key. In a partition, that is the slot of all.
 
     bool operator==(const Client&) const = default;
   };

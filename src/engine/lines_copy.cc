@@ -93,9 +93,15 @@ std::optional<ReadersAnswer> LinesCopy::AnswerOf(Instant since) const {
 
 void LinesCopy::Forget() { Apply({.whole = true, .joined = {{Lines::kAbsentees}}}); }
 
+void LinesCopy::InheritFromParent(const CededLines& ceded) {
+  Apply(ceded.lines);
+  from_parent_ = {.kept = ceded.kept, .unseen = ceded.unseen};
+}
+
 void LinesCopy::Apply(const LinesUpdate& update) {
   NEAP_CHECK(feeds_.empty());
   resigned_ = false;
+  from_parent_ = {};
   if (update.whole) {
     clients_.clear();
     ready_.clear();

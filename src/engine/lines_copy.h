@@ -9,6 +9,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/task.h"
@@ -35,6 +36,15 @@ struct LinesUpdate {
   static constexpr std::size_t kFieldsInV5 = 5;
 
   std::vector<ReadersAnswer> answers;
+};
+
+// What a split's child is told of the clients that waited for its keys as its parent gave those up.
+// Nothing can put the keys from then until the child serves, so it stays true however late it
+// comes.
+struct CededLines {
+  LinesUpdate lines;
+  std::vector<Instant> kept;  // The clients of which Sleepers::HasKeptPlaces was true.
+  std::vector<Bytes> unseen;  // Encoded puts: see Sleepers::Unseen.
 };
 
 class LinesCopy {
@@ -79,6 +89,10 @@ class LinesCopy {
   void OnResigned() { resigned_ = true; }
   [[nodiscard]] bool resigned() const { return resigned_; }
 
+  // On a child, before its first primary begins. That one takes what the copy has no place for.
+  void InheritFromParent(const CededLines& ceded);
+  [[nodiscard]] CededLines TakeFromParent() { return std::exchange(from_parent_, {}); }
+
   [[nodiscard]] const std::map<Instant, Lines::Client>& clients() const { return clients_; }
   [[nodiscard]] const std::map<KeyHash, Lines::Turn>& ready() const { return ready_; }
   [[nodiscard]] bool complete() const { return !clients_.contains(Lines::kAbsentees); }
@@ -89,6 +103,7 @@ class LinesCopy {
   std::vector<ReadersAnswer> answers_;  // Oldest first.
   std::uint64_t answers_added_ = 0;
   bool resigned_ = false;
+  CededLines from_parent_;
   mutable internal::LinkedList<Feed> feeds_;
 };
 

@@ -120,7 +120,35 @@ void Sleepers::TakeUp(LinesCopy& copy) {
   }
   const std::map<KeyHash, Lines::Turn> ready = copy.ready();
   for (const auto& [key, turn] : ready) lines_.InheritReady(key, turn);
+  const CededLines ceded = copy.TakeFromParent();
+  for (const Instant since : ceded.kept) {
+    if (lines_.Find(since) != nullptr) recalled_.insert(since);
+  }
+  for (const Bytes& put : ceded.unseen) {
+    std::string_view rest = put.view();
+    const Write write = TakeWrite(rest);
+    const KeyHash key = HashOf(write.family, write.entry.key);
+    if (lines_.IsReady(key)) unseen_[key] = put;
+  }
   for (const auto& [key, turn] : ready) WakeAt(key);
+}
+
+std::optional<CededLines> Sleepers::LinesIn(const SlotSet& slots) const {
+  if (copy_ == nullptr) return std::nullopt;
+  CededLines ceded{.lines = {.whole = true}};
+  for (const auto& [since, client] : copy_->clients()) {
+    if (client.slot && !slots.Contains(*client.slot)) continue;
+    ceded.lines.joined.push_back({since, client});
+    ceded.lines.joined.back().client.at_primary = false;
+    if (HasKeptPlaces(since)) ceded.kept.push_back(since);
+  }
+  // The child forgets those at which none of its clients stands.
+  for (const auto& [key, turn] : copy_->ready()) ceded.lines.readied.push_back({key, turn});
+  for (const auto& [key, put] : unseen_) {
+    const table::Entry entry = EntryOf(put.view());
+    if (entry.typed && slots.Contains(SlotOf(entry.key))) ceded.unseen.push_back(put);
+  }
+  return ceded;
 }
 
 void Sleepers::PutDown() {
@@ -144,6 +172,7 @@ Task<> Sleepers::Await(const Vigil& vigil) {
   const Instant since = vigil.since;
   const Lines::Client* const client = lines_.Find(since);
   if (client == nullptr || client->keys != HashesOf(vigil.family, vigil.keys)) co_return;
+  if (recalled_.contains(since)) co_return ExpectBack(since);
   const std::vector<std::size_t> ready = lines_.ReadyFor(since, client->keys);
   const auto has_turn = [&](std::size_t index) {
     return client->role != Role::kTaker ||
@@ -254,7 +283,10 @@ void Sleepers::OnWrites(const Bytes& logged, const Memtable& memtable) {
   }
 }
 
-void Sleepers::EndVigils() {
+void Sleepers::RecallAll() {
+  for (const auto& [since, woken] : awake_) {
+    if (!taken_up_.contains(since)) recalled_.insert(since);
+  }
   for (Places* places : {&vigils_, &listeners_}) {
     while (!places->empty()) places->begin()->second->Wake();
   }
@@ -324,6 +356,7 @@ void Sleepers::TakeVisit(const Visit& visit, bool copied) {
   lines_.Leave(visit.since);
   awake_.erase(visit.since);
   taken_up_.erase(visit.since);
+  recalled_.erase(visit.since);
   if (copy_ != nullptr && copied) {
     if (visit.answer && runtime_.format() >= Format::kV6) copy_->AddAnswer(*visit.answer);
     copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);

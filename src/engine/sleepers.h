@@ -77,6 +77,8 @@ class Sleepers {
   void TakeUp(LinesCopy& copy);
   // The copy stays as it is from now, so that clients that are turned away keep their places there.
   void PutDown();
+  // As those slots are given up. Absent if the copy has been put down.
+  [[nodiscard]] std::optional<CededLines> LinesIn(const SlotSet& slots) const;
   // Before TakeUp, if the copy is not complete: some of the last primary's final writes, which its
   // clients may not have been served.
   void Inherit(std::string_view writes);
@@ -97,16 +99,17 @@ class Sleepers {
   void BeginEntry(const Entry& entry);
   void OnWrites(const Bytes& logged, const Memtable& memtable);
   void OnVisit(const Visit& visit) { TakeVisit(visit, /*copied=*/true); }
-  // As if the time of each were up.
-  void EndVigils();
+  // Has every client try again, even one whose vigil is still on its way.
+  void RecallAll();
   // During a try, whose reads still hold: see Lines.
   void OnLooked(Lines::Place place);
 
   [[nodiscard]] const Lines& lines() const { return lines_; }
   [[nodiscard]] bool has_waiters() const { return !lines_.empty() || !expected_pushes_.empty(); }
-  // Whether that client has had its places here ever since its last try.
+  // Whether that client has had its places ever since its last try, here or at a split's parent.
   [[nodiscard]] bool HasKeptPlaces(Instant since) const {
-    return lines_.Find(since) != nullptr && !taken_up_.contains(since);
+    return lines_.Find(since) != nullptr &&
+           (!taken_up_.contains(since) || recalled_.contains(since));
   }
   [[nodiscard]] std::optional<ReadersAnswer> EarlierAnswer(Instant since) const {
     return copy_ != nullptr ? copy_->AnswerOf(since) : std::nullopt;
@@ -145,6 +148,8 @@ class Sleepers {
   Lines lines_;
   LinesCopy* copy_ = nullptr;
   std::set<Instant> taken_up_;  // The clients from the copy that have not tried since.
+  std::set<Instant>
+      recalled_;  // Those that a split wants to try again, and that have missed nothing.
   Places vigils_;
   Places listeners_;
   Places giving_way_;

@@ -5,6 +5,7 @@
 
 #include "base/rare.h"
 #include "catalog/overruling.h"
+#include "catalog/splits.h"
 #include "io/patience.h"
 #include "replication/replica.h"
 #include "replication/timing.h"
@@ -356,6 +357,11 @@ void Replica::Lead() {
   if (NeedsSeed()) {
     const Position base{config.epoch, seed_->manifest.flushed_index + 1};
     store_.Restore({seed_->manifest, base, seed_->time, base.index});
+  }
+  if (NeedsSeed() && seed_->lines) {
+    store_.lines().InheritFromParent(*seed_->lines);
+  } else if (config.epoch == 1 && !IsSplittingOff(record())) {
+    store_.lines().Apply({.whole = true});  // Nobody can be waiting.
   }
   if (config.epoch > 1) {
     Rare<"replication: a new primary took over">();

@@ -42,11 +42,19 @@ Task<Result<files::FileRef>> CopyLocally(const Parent& parent, FileInfo file,
 }
 
 // A silent channel hides that its host has restarted.
-Task<Result<Image>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& channel) {
+Task<Result<CededImage>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& channel) {
   for (;;) {
     co_await io::Sleep(runtime, replication::kSilence / 2);
     NEAP_CO_TRY(co_await channel.Call(control::Ping{}, replication::kSilence));
   }
+}
+
+Result<> CheckLines(const engine::CededLines& ceded, std::size_t families) {
+  for (const Bytes& put : ceded.unseen) {
+    if (put.empty()) return Fail(ErrorKind::kInvalid, "its parent gave an empty write");
+    NEAP_TRY(engine::CheckWrites(put.view(), families));
+  }
+  return {};
 }
 
 KeptSlots SlotsAtEnd(const replication::History& history) {
@@ -91,8 +99,10 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
       rpc::Channel::Dial(runtime, context_.network, {primary->peer, primary->name}, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2 * replication::kSilence));
   const CedeSlots request{parent.id, {child.id, child.settings.first_slots.value_or(SlotSet{})}};
-  NEAP_CO_LET(Image image, co_await WhenEither(channel->Call(request, kCedeLimit),
-                                               WhileItAnswers(runtime, *channel)));
+  NEAP_CO_LET(CededImage ceded, co_await WhenEither(channel->Call(request, kCedeLimit),
+                                                    WhileItAnswers(runtime, *channel)));
+  Image image{std::move(ceded.manifest), ceded.time, std::move(ceded.clock)};
+  if (ceded.lines) NEAP_CO_TRY(CheckLines(*ceded.lines, child.settings.all_families()));
   NEAP_CO_TRY(engine::CheckManifest(image.manifest, SIZE_MAX, replication::kMaxIndex));
   if (!Satisfies(image.manifest.cession, request.cession))
     co_return Fail(ErrorKind::kInvalid, "its parent gave an image that has other slots");
@@ -111,7 +121,9 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
                                           parent.id, child.id, Duration::zero()));
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
-  co_return SeedOf(std::move(image), std::move(files));
+  replication::Seed seed = SeedOf(std::move(image), std::move(files));
+  if (ceded.lines) seed.lines = std::make_shared<engine::CededLines>(*std::move(ceded.lines));
+  co_return seed;
 }
 
 Task<Result<>> Splits::PrepareMembers(Database child) {
@@ -202,19 +214,20 @@ Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const 
   co_return false;
 }
 
-Task<Result<Image>> Splits::Cede(rpc::Channel& channel, CedeSlots request) {
-  Image image;
+Task<Result<CededImage>> Splits::Cede(rpc::Channel& channel, CedeSlots request) {
+  CededImage ceded;
   replication::Served served = replication::Served::kMoved;
   if (replication::Primary* const primary = replicas_.PrimaryOf(request.parent)) {
     const auto cede = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.Cede(request.cession));
       loans_.Lend(channel, request.parent, snapshot, primary->logged_time());
-      image = ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest));
+      Image image = ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest));
+      ceded = {std::move(image.manifest), image.time, std::move(image.clock), engine.ceded_lines()};
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(cede));
   }
-  if (served == replication::Served::kDone) co_return image;
+  if (served == replication::Served::kDone) co_return ceded;
   co_return Fail(ErrorKind::kUnavailable, "{} is not its parent's primary", context_.self);
 }
 

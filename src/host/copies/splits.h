@@ -22,10 +22,21 @@ struct PrepareChild {
   DbId child{};
 };
 
+// It begins as an Image does, which is all that the last format has of it.
+struct CededImage {
+  static constexpr bool kAdvisory = true;
+  static constexpr std::size_t kFieldsInV6 = 3;
+
+  engine::Manifest manifest;
+  Instant time{};
+  std::optional<clock::Mark> clock;
+  std::optional<engine::CededLines> lines;
+};
+
 // To the parent's primary. As Export, of a moment after it has given up the slots.
 struct CedeSlots {
   static constexpr rpc::Type kType = 181;
-  using Reply = Image;
+  using Reply = CededImage;
   DbId parent{};
   engine::Cession cession;
 };
@@ -73,7 +84,7 @@ class Splits {
   // Returns whether to go on at once.
   Task<bool> FollowParent(replication::Context& folder, DbId child, const Parent& parent,
                           const Parent::Moment& moment, Preparation& preparation);
-  Task<Result<Image>> Cede(rpc::Channel& channel, CedeSlots request);
+  Task<Result<CededImage>> Cede(rpc::Channel& channel, CedeSlots request);
   Task<> CorrectMap(catalog::Database child);
 
   replication::Replicas& replicas_;
