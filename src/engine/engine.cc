@@ -21,6 +21,7 @@
 #include "engine/memtable.h"
 #include "engine/old_top.h"
 #include "engine/orphans.h"
+#include "engine/outbox_mark.h"
 #include "engine/owned_slots.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
@@ -199,6 +200,7 @@ void Engine::Start() {
   parts_->dead_space.Start();
   parts_->cessions.OnSettings();
   context.on_dead_keys = std::bind_front(&DeadSpace::OnDeadKeys, &parts_->dead_space);
+  if (context.slots() != nullptr && context.shared.on_outbox) context.shared.on_outbox(context.db);
 }
 
 void Engine::StartFlushing() { parts_->flusher.Start(); }
@@ -431,6 +433,10 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
   const LogIndex index = journal.Append(writes);
   if (attempt.Backdated()) context.backdated_index = index;
   attempt.meter().Logged(writes.size());
+  if (context.slots() != nullptr && context.shared.on_outbox &&
+      AddsToOutbox(writes.view(), attempt.hidden_family())) {
+    context.shared.on_outbox(context.db);
+  }
   std::string_view rest = writes.view();
   std::ignore = TakeWrites(rest);
   if (rest.empty()) {

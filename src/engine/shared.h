@@ -67,6 +67,9 @@ struct Shared {
   std::function<void(DbId, std::uint64_t input_bytes)> on_job;
   // Asked to mend a database's collections after a salvage. It does not wait. May be empty.
   std::function<void(DbId)> mend;
+  // Told of a partition whose outbox may have messages: as it starts, and as one is logged. It must
+  // not use the engine from inside. May be empty.
+  std::function<void(DbId)> on_outbox;
   Counters counters;
   std::size_t keys_warming = 0;  // See engine/warming.cc.
   // One for all of a host's folders.

@@ -87,12 +87,16 @@ struct Bookmark {
 };
 
 // What a script or a block has published in another partition than the first, which has the
-// subscribers. Its host sends that on.
+// subscribers. From format 7 it is a letter in that partition's outbox, and has a number in place
+// of its words: see redis/pubsub/outbox.h. Before that, its client's host sends it on.
 struct Publication {
+  static constexpr std::size_t kFieldsInV6 = 4;
+
   std::string command;
   std::string channel;
   std::string text;
   std::optional<std::uint64_t> reply_at;  // Where a block's replies have kUncounted for it.
+  std::uint64_t number = 0;
 };
 inline constexpr std::string_view kUncounted = ":0\r\n";
 

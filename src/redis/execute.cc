@@ -10,6 +10,7 @@
 #include "redis/lookahead.h"
 #include "redis/precedence.h"
 #include "redis/pubsub/board.h"
+#include "redis/pubsub/inbox.h"
 #include "redis/queue_work.h"
 #include "redis/session_commands.h"
 #include "redis/slot_check.h"
@@ -237,8 +238,8 @@ const CommandTable<DataCommand>& InternalSteps() {
       DataCommand{{kBlockStep, 3, Access::kRead}, ShortBlock},
       DataCommand{{kTimeStep, 1, Access::kRead}, TellTime},
   };
-  static const CommandTable<DataCommand> table{kSteps, RangeSteps(), ScriptSteps(),
-                                               pubsub::Steps()};
+  static const CommandTable<DataCommand> table{kSteps, RangeSteps(), ScriptSteps(), pubsub::Steps(),
+                                               pubsub::InboxSteps()};
   return table;
 }
 

@@ -21,8 +21,8 @@ Destination DestinationOfBatch(const Header& header, const PendingBatch& batch) 
   return DestinationOf(Decoder(encoded).Take<Step>().args);
 }
 
-// Returns the replies of a PUBLISH for each.
-Task<Result<std::string>> PublishInFirst(Tenant& tenant, const std::vector<Publication>& messages) {
+// Before format 7. Returns the replies of a PUBLISH for each.
+Task<Result<std::string>> PublishInFirst(Tenant& tenant, std::span<const Publication> messages) {
   PendingBatch steps;
   std::string replies;
   for (auto next = messages.begin(); next != messages.end() || !steps.empty();) {
@@ -42,16 +42,26 @@ Task<Result<std::string>> PublishInFirst(Tenant& tenant, const std::vector<Publi
   co_return replies;
 }
 
-// Sends what a committed script or block has published, and puts the numbers of subscribers into
-// the replies, which begin at `start`.
-Task<Result<>> Relay(Tenant& tenant, std::vector<Publication> messages, std::string& out,
-                     std::size_t start) {
-  Rare<"redis: a partition's messages are relayed">();
-  const Result<std::string> counts = co_await PublishInFirst(tenant, messages);
+// Sees what a committed script or block has published to the first partition, and puts the numbers
+// of subscribers into the replies, which begin at `start`.
+Task<Result<>> FinishPublishing(Session& session, PartitionIndex partition,
+                                std::vector<Publication> messages, std::string& out,
+                                std::size_t start) {
   const auto unsent = [](std::string_view why) {
     return Fail(ErrorKind::kUnknown, "what it published may not have been sent: {}", why);
   };
-  if (!counts) co_return unsent(counts.error().message);
+  // It has both kinds if the format rose while it ran.
+  const auto letters = std::ranges::find_if(messages, &Publication::number);
+  Result<std::string> counts;
+  if (letters != messages.begin()) {
+    counts = co_await PublishInFirst(*session.tenant, {messages.begin(), letters});
+    if (!counts) co_return unsent(counts.error().message);
+  }
+  if (letters != messages.end()) {
+    Rare<"redis: a partition's messages are relayed">();
+    counts->append(co_await session.receipts.Await(session.commons.runtime, *session.tenant,
+                                                   partition, {letters, messages.end()}));
+  }
   const std::string replies = out.substr(start);
   out.resize(start);
   std::string_view rest = *counts;
@@ -128,12 +138,18 @@ Task<Result<Footer>> RunInPartition(Session& session, PendingBatch& steps, const
                                     Sending sending, std::string& out) {
   Tenant& tenant = *session.tenant;
   const std::size_t start = out.size();
+  if (session.receipts.has_overdue()) [[unlikely]] {
+    NEAP_CO_TRY(co_await session.receipts.AwaitOverdue(session.commons.runtime, tenant,
+                                                       header.partition, steps.Seal(header)));
+  }
   NEAP_CO_TRY(co_await tenant.RunIn(header.partition, session.Seal(steps, header, sending.repeat),
                                     out, &session.pipe.attendance()));
   Result<Footer> footer = TakeFooter(out, start);
   if (footer && footer->must_resend()) TakeBackLastStep(header, *footer, out);
-  if (footer && !footer->published.empty())
-    NEAP_CO_TRY(co_await Relay(tenant, std::move(footer->published), out, start));
+  if (footer && !footer->published.empty()) {
+    NEAP_CO_TRY(co_await FinishPublishing(session, header.partition, std::move(footer->published),
+                                          out, start));
+  }
   co_return footer;
 }
 

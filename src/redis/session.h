@@ -14,6 +14,7 @@
 #include "redis/commons.h"
 #include "redis/lanes.h"
 #include "redis/pending_batch.h"
+#include "redis/pubsub/receipts.h"
 #include "redis/routing.h"
 
 namespace neap::redis {
@@ -193,6 +194,7 @@ struct Session {
   bool in_short_block = false;
   std::optional<std::string> queued_reply;
   Subscriptions subscriptions;
+  pubsub::Receipts receipts;
   // Since ReportCalls: the commands that it has accepted, and how long their batches took.
   CommandCounts called;
   Duration batches_took{};

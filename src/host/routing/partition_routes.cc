@@ -10,6 +10,17 @@ constexpr Duration kCheckPause = 100ms;
 
 }  // namespace
 
+Task<Result<std::shared_ptr<Route>>> FindPartition(Locator& locator, std::string name, DbId id) {
+  Result<std::shared_ptr<Route>> found = co_await locator.FindRecent(name);
+  // What this host remembers may be of an earlier database with the same name.
+  for (const Effort effort : {Effort::kUsual, Effort::kNamesake}) {
+    if (found ? (*found)->record.id == id : found.error().kind != ErrorKind::kNotFound) break;
+    found = co_await locator.Find(name, effort);
+  }
+  if (!found || (*found)->record.id == id) co_return found;
+  co_return Fail(ErrorKind::kNotFound, "{} is another database now", name);
+}
+
 const std::shared_ptr<const redis::SlotMap>& PartitionRoutes::map() {
   const catalog::Database& record = first_->record;
   if (std::exchange(mapped_version_, record.version) != record.version && record.partitioning &&
@@ -40,13 +51,7 @@ Task<Result<std::shared_ptr<Route>>> PartitionRoutes::Find(redis::PartitionIndex
   if (!known.route && known.failed_at < came) {
     const std::string name = catalog::PartitionName(first_->record.name, partition);
     const DbId id = catalog::PartitionId(first_->record.id, partition);
-    Result<std::shared_ptr<Route>> found = co_await locator_.FindRecent(name);
-    // What this host remembers may be of an earlier database with the same name.
-    for (const Effort effort : {Effort::kUsual, Effort::kNamesake}) {
-      if (found ? (*found)->record.id == id : found.error().kind != ErrorKind::kNotFound) break;
-      found = co_await locator_.Find(name, effort);
-    }
-    if (found && (*found)->record.id == id) {
+    if (const Result<std::shared_ptr<Route>> found = co_await FindPartition(locator_, name, id)) {
       known.route = *found;
     } else {
       known.failed_at = context_.runtime.Now();

@@ -14,6 +14,9 @@
 
 namespace neap::host {
 
+// Fails if the name leads only to another database than `id`.
+Task<Result<std::shared_ptr<Route>>> FindPartition(Locator& locator, std::string name, DbId id);
+
 class PartitionRoutes {
  public:
   // An ordinary database has one partition.

@@ -244,6 +244,13 @@ std::shared_ptr<Router::Way> Router::WayOf(const std::shared_ptr<Route>& route) 
   return way;
 }
 
+// For a batch that no connection has sent.
+Task<Result<>> Router::RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch,
+                              std::string& out) {
+  const std::shared_ptr<Way> way = WayOf(route);
+  co_return co_await Run(*way, batch, out, nullptr);
+}
+
 void Router::Serve(rpc::Handlers& handlers) {
   locator_.Serve(handlers);
   outcomes_.Serve(handlers);

@@ -14,6 +14,7 @@
 #include "host/reports/slot_samples.h"
 #include "host/routing/call_backs.h"
 #include "host/routing/client_lists.h"
+#include "host/routing/couriers.h"
 #include "host/routing/cursor_search.h"
 #include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
@@ -44,6 +45,7 @@ class Router final : public redis::Backend {
   // Before the host exits: lets what has been forwarded so far wait for its ration, and be
   // answered.
   Task<> Drain();
+  [[nodiscard]] Couriers& couriers() { return couriers_; }
 
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
@@ -101,6 +103,7 @@ class Router final : public redis::Backend {
   Task<Result<Forwarded>> Answer(rpc::Channel& channel, Forward forward);
   Task<Result<>> Run(Way& way, const redis::Batch& batch, std::string& out, redis::Caller* caller,
                      NodeName* served_by = nullptr);
+  Task<Result<>> RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch, std::string& out);
   [[nodiscard]] std::shared_ptr<Way> WayOf(const std::shared_ptr<Route>& route);
   Task<Result<>> Refresh(const Tenant& tenant);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
@@ -141,6 +144,7 @@ class Router final : public redis::Backend {
   SlotSamples slot_samples_{context_.runtime};
   std::map<const Route*, std::weak_ptr<Way>> ways_;
   std::map<DbId, const PartitionRoutes*> mapped_;  // Those that the ways have made.
+  Couriers couriers_{replicas_, locator_, std::bind_front(&Router::RunOwn, this)};
 };
 
 }  // namespace neap::host

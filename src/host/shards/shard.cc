@@ -167,6 +167,7 @@ std::vector<replication::Storage> Shard::Furnish(const Parts& parts) {
     engines.heavy_jobs = folders_.front().engines.heavy_jobs;
     engines.on_job = [this](DbId db, std::uint64_t bytes) { usage_.NoteJob(db, bytes); };
     engines.mend = [this](DbId db) { office_.MendSoon(db); };
+    engines.on_outbox = [this](DbId db) { router_.couriers().Wake(db); };
     engines.on_rewrite = std::bind_front(&Shard::OnRewrite, this);
     storages.push_back({folder.path, files.store, engines, parts.stretch.has_value()});
   }

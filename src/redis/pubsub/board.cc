@@ -5,8 +5,10 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/rare.h"
 #include "redis/glob.h"
 #include "redis/limits.h"
+#include "redis/pubsub/outbox.h"
 
 namespace neap::redis::pubsub {
 namespace {
@@ -40,12 +42,14 @@ using Interests = std::vector<Interest>;
 struct Message {
   static constexpr std::size_t kFieldsInV2 = 3;
   static constexpr std::size_t kFieldsInV5 = 4;
+  static constexpr std::size_t kFieldsInV6 = 5;
 
   std::string_view channel;
   std::string_view text;
   Interests addressees;
   std::optional<std::uint64_t> previous;  // Its number, or zero if that is no longer kept.
   bool sharded = false;
+  bool lost = false;  // As in Delivery.
 };
 
 std::string ChannelKey(std::string_view channel, bool sharded) {
@@ -165,6 +169,7 @@ class Gathering {
         boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(stored.key.data() + 1));
     if (message.previous.value_or(UINT64_MAX) > delivery_.through) delivery_.unbroken = false;
     delivery_.through = number;
+    delivery_.lost = delivery_.lost || message.lost;
     ++scanned_messages_;
     scanned_bytes_ += stored.value.size();
     call_.meter.Spend(kMessageBytes * (1 + message.addressees.size()));
@@ -230,45 +235,48 @@ Task<Result<>> FetchMessages(Call& call) {
   co_return {};
 }
 
+Task<Result<>> Append(Call& call, Message message) {
+  NEAP_CO_LET(const Found last, co_await Get(call, kLastKey));
+  NEAP_CO_LET(const std::uint64_t number, LastNumber(call, last));
+  // A listener may hold a number that it took from the clock while there was no last message.
+  const std::uint64_t next = 1 + std::max(number, LastNumber(call, std::nullopt).value());
+  NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
+  message.previous = last ? number : 0;
+  for (Interest& each : message.addressees) each.db.reset();
+  Put(call, MessageKey(next), message, After(start, kMessageLife));
+  Put(call, kLastKey, next, After(start, kRegistrationLife));
+  co_return {};
+}
+
+Task<Result<>> PublishOutsideFirst(Call& call, bool sharded) {
+  Publication later;
+  if (call.transaction.format() >= Format::kV7) {
+    const Letter letter{.channel = call.args[1],
+                        .text = call.args[2],
+                        .sharded = sharded,
+                        .counted = !call.in_script};
+    NEAP_CO_LET(later.number, co_await AddToOutbox(call, letter));
+  } else {
+    later = {std::string(call.args[0]), std::string(call.args[1]), std::string(call.args[2])};
+  }
+  if (!call.in_script) later.reply_at = call.reply.position();
+  if (LeaveToHost(call, std::move(later))) call.reply.Raw(kUncounted);
+  co_return {};
+}
+
 template <bool Sharded>
 Task<Result<>> Publish(Call& call) {
   if (Sharded && call.transaction.format() < Format::kV6) co_return Refusal(kNoShardsYet);
-  Message message{.channel = call.args[1], .text = call.args[2], .sharded = Sharded};
-  if (message.channel.size() > kMaxChannelBytes || message.text.size() > kMaxPublishedBytes) {
+  const std::string_view channel = call.args[1];
+  const std::string_view text = call.args[2];
+  if (channel.size() > kMaxChannelBytes || text.size() > kMaxPublishedBytes) {
     co_return Fail(ErrorKind::kInvalid,
                    "ERR the limits are {} bytes for a channel and {} MiB for a message",
                    kMaxChannelBytes, kMaxPublishedBytes / kMiB);
   }
-  if (call.header.partition > 0) {
-    Publication later{std::string(call.args[0]), std::string(message.channel),
-                      std::string(message.text)};
-    if (!call.in_script) later.reply_at = call.reply.position();
-    if (LeaveToHost(call, std::move(later))) call.reply.Raw(kUncounted);
-    co_return {};
-  }
-  NEAP_CO_LET(message.addressees, co_await InterestsAt(call, ChannelKey(message.channel, Sharded)));
-  Interests patterns;
-  if (!Sharded) {
-    NEAP_CO_LET(patterns, co_await InterestsAt(call, std::string(kPatternsKey)));
-  }
-  for (Interest& each : patterns) {
-    call.meter.Spend(kPatternCost);
-    if (call.meter.MustRest()) co_await call.meter.Rest();
-    const Result<Glob> glob = Glob::Compile(each.pattern.value_or(""));
-    if (glob && glob->Matches(message.channel)) message.addressees.push_back(std::move(each));
-  }
-  if (!message.addressees.empty()) {
-    NEAP_CO_LET(const Found last, co_await Get(call, kLastKey));
-    NEAP_CO_LET(const std::uint64_t number, LastNumber(call, last));
-    // A listener may hold a number that it took from the clock while there was no last message.
-    const std::uint64_t next = 1 + std::max(number, LastNumber(call, std::nullopt).value());
-    NEAP_CO_LET(const engine::Expiry start, call.LifeStart());
-    message.previous = last ? number : 0;
-    for (Interest& each : message.addressees) each.db.reset();
-    Put(call, MessageKey(next), message, After(start, kMessageLife));
-    Put(call, kLastKey, next, After(start, kRegistrationLife));
-  }
-  co_return call.Answer(Subscribers(message.addressees));
+  if (call.header.partition > 0) co_return co_await PublishOutsideFirst(call, Sharded);
+  NEAP_CO_LET(const std::uint64_t subscribers, co_await StoreMessage(call, channel, text, Sharded));
+  co_return call.Answer(subscribers);
 }
 
 Task<Result<>> ListChannels(Call& call, std::string_view pattern, bool sharded) {
@@ -332,6 +340,30 @@ Error TooManyPatterns() {
 
 Error TooManyOnSeveralHosts() {
   return {ErrorKind::kUnavailable, TooManyPatterns().message + ", counted once for each host"};
+}
+
+Task<Result<std::uint64_t>> StoreMessage(Call& call, std::string_view channel,
+                                         std::string_view text, bool sharded) {
+  Message message{.channel = channel, .text = text, .sharded = sharded};
+  NEAP_CO_LET(message.addressees, co_await InterestsAt(call, ChannelKey(channel, sharded)));
+  Interests patterns;
+  if (!sharded) {
+    NEAP_CO_LET(patterns, co_await InterestsAt(call, std::string(kPatternsKey)));
+  }
+  for (Interest& each : patterns) {
+    call.meter.Spend(kPatternCost);
+    if (call.meter.MustRest()) co_await call.meter.Rest();
+    const Result<Glob> glob = Glob::Compile(each.pattern.value_or(""));
+    if (glob && glob->Matches(channel)) message.addressees.push_back(std::move(each));
+  }
+  const std::uint64_t subscribers = Subscribers(message.addressees);
+  if (!message.addressees.empty()) NEAP_CO_TRY(co_await Append(call, std::move(message)));
+  co_return subscribers;
+}
+
+Task<Result<>> StoreLoss(Call& call) {
+  Rare<"redis: a partition's message expired unsent">();
+  return Append(call, {.lost = true});
 }
 
 bool LeaveToHost(Call& call, Publication message) {

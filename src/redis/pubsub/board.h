@@ -4,7 +4,7 @@
 // messages that are addressed to it. Both are ordinary values that expire. So PUBLISH is part of
 // its transaction, a failover loses no message, and all of it is purged like any other data.
 //
-// In a partitioned database the first partition has all of it. See Publication for the others.
+// In a partitioned database the first partition has all of it. See outbox.h for the others.
 #pragma once
 
 #include <cstdint>
@@ -63,6 +63,7 @@ struct Fetch {
 
 struct Delivery {
   static constexpr std::size_t kFieldsInV3 = 3;
+  static constexpr std::size_t kFieldsInV6 = 4;
 
   struct Message {
     std::string_view channel;
@@ -77,6 +78,7 @@ struct Delivery {
   bool unbroken = false;
   // The log's, if it was wanted. That never falls, and gains at least as much as the keys' time.
   std::optional<Instant> time;
+  bool lost = false;  // A message from another partition is missing, and may have been for anyone.
 };
 
 inline constexpr std::string_view kRegisterStep = ":register";
@@ -88,6 +90,12 @@ inline constexpr std::string_view kNoShardsYet =
 // How kRegisterStep fails at that limit. The second may pass, if one of the hosts has died.
 [[nodiscard]] Error TooManyPatterns();
 [[nodiscard]] Error TooManyOnSeveralHosts();
+
+// Stores it for those who listen, and returns the number of subscribers.
+Task<Result<std::uint64_t>> StoreMessage(Call& call, std::string_view channel,
+                                         std::string_view text, bool sharded);
+// From format 7. In place of a message that is missing: every listener cuts its subscribers off.
+Task<Result<>> StoreLoss(Call& call);
 
 // Adds it to the footer. False if there is no room for it, as with Call::Fits.
 bool LeaveToHost(Call& call, Publication message);

@@ -203,6 +203,10 @@ Task<Result<>> Listener::FetchSome() {
     co_return {};
   }
   through_ = fetched->delivery.through;
+  if (fetched->delivery.lost) {
+    CutOffAll();
+    co_return {};
+  }
   seen_ = std::move(answer.footer.blocked);
   if (seen_) caught_up_ = sent;
   co_await roster_.Distribute(std::move(fetched));
