@@ -78,6 +78,11 @@ TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNone) {
 
 TEST_F(BlockedThroughSplitsTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
   Block(far);
+  // The last flush then comes after the expiry, and drops it.
+  for (const NodeName& host : Records()[0].config.in_sync) {
+    if (NumberOf(host) != near)
+      rig.machine(NumberOf(host)).network().conditions().latency = {3ms, 3ms};
+  }
   SplitUntil([&](const replication::History& parent) {
     return parent.last().index > parent.committed() && parent.at(parent.last().index).is_edit &&
            EditOf(parent.at(parent.last().index)).cession;

@@ -22,6 +22,7 @@ constexpr Duration kLongestPause = 400ms;
 
 constexpr std::string_view kAdd = "return redis.call('INCR', KEYS[1] or ARGV[1])";
 constexpr std::string_view kPublish = "redis.call(unpack(ARGV)) return redis.call('GET', KEYS[1])";
+constexpr std::string_view kCount = "redis.call('PUBLISH', KEYS[1], redis.call('INCR', KEYS[1]))";
 
 std::string Counter(std::size_t number) { return fmt::format("piped:{:02}", number); }
 
@@ -35,8 +36,9 @@ Result<Reply> Accepted(Result<Reply> reply) {
 }  // namespace
 
 void Pipeliners::Start() {
-  for (const auto visit : {&Pipeliners::SendPipelines, &Pipeliners::SendPipelines,
-                           &Pipeliners::Scan, &Pipeliners::PublishAndListen}) {
+  for (const auto visit :
+       {&Pipeliners::SendPipelines, &Pipeliners::SendPipelines, &Pipeliners::Scan,
+        &Pipeliners::PublishAndListen, &Pipeliners::CountAndListen}) {
     scope_.Spawn(Repeat(visit));
   }
 }
@@ -162,6 +164,31 @@ Task<Result<>> Pipeliners::PublishAndListen() {
     if (heard.items.size() != 3 || heard.items[2].text != std::to_string(number - 1))
       co_return Broken("a script's message was lost or heard twice\n" + channel);
     co_await io::Sleep(runtime_, random.Between(0s, kLongestPause));
+  }
+}
+
+// Whatever becomes of the publishers and their hosts, it must hear each count until it is closed.
+Task<Result<>> Pipeliners::CountAndListen() {
+  if (cluster_.setup().first_format < Format::kV7) co_return {};
+  const std::string key = fmt::format("counted:{}", ++connections_);
+  NEAP_CO_LET(const auto listener, co_await Connect());
+  NEAP_CO_TRY(Accepted(co_await listener->Call({"SUBSCRIBE", key}, kPatience)));
+  Scope publishers;
+  for (int i = 0; i < 3; ++i) publishers.Spawn(KeepCounting(key));
+  for (int number = 1;; ++number) {
+    NEAP_CO_LET(const Reply heard, co_await listener->Receive(4 * kPatience));
+    if (heard.items.size() != 3 || heard.items[2].text != std::to_string(number))
+      co_return Broken("one key's messages have a gap, or are out of order\n" + key);
+  }
+}
+
+Task<> Pipeliners::KeepCounting(std::string key) {
+  for (;; co_await io::Sleep(runtime_, kLongestPause)) {
+    const auto client = co_await Connect();
+    while (client && co_await (*client)->Call({"EVAL", kCount, "1", key}, kPatience)) {
+      // They keep step, so that their scripts meet.
+      co_await io::Sleep(runtime_, kLongestPause - ((runtime_.Now() - began_) % kLongestPause));
+    }
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // Plain and cluster clients add to counters in many slots, by every kind of command and in one
 // pipeline. Their history must be linearizable, and each counter must keep the pipeline's order.
-// Another takes each page of a SCAN from a different host, and one hears what scripts publish.
+// Another takes each page of a SCAN from a different host, and two hear what scripts publish.
 #pragma once
 
 #include <set>
@@ -34,6 +34,8 @@ class Pipeliners {
   Task<Result<>> SendPipelines();
   Task<Result<>> Scan();
   Task<Result<>> PublishAndListen();
+  Task<Result<>> CountAndListen();
+  Task<> KeepCounting(std::string key);
 
   [[nodiscard]] Request SendAny(redis::Client& client, std::uint64_t connection);
   void Record(const Request& request, const redis::Reply& reply);

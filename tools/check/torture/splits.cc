@@ -10,6 +10,7 @@
 #include "admin/whole_view.h"
 #include "base/rare.h"
 #include "catalog/splits.h"
+#include "torture/waiters.h"
 
 namespace neap::torture {
 namespace {
@@ -143,6 +144,24 @@ Task<> Splits::Split() {
   });
 }
 
+Task<Result<>> Splits::SplitBesideWaiters() {
+  if (Count() >= kMostPartitions || cluster_.setup().first_format < Format::kV7) co_return {};
+  Waiters waiters(cluster_, kName, tenant_.password);
+  if (!co_await waiters.Block()) co_return {};
+  const auto push = [&]() -> Task<> {
+    for (const Uptime end = runtime_.Now() + kPatience; !IsCeding() && runtime_.Now() < end;)
+      co_await io::Sleep(runtime_, 2ms);
+    if (const Result<> pushed = co_await waiters.Push();
+        !pushed && pushed.error().kind == ErrorKind::kDamaged)
+      Note(pushed);
+  };
+  Scope pushing;
+  pushing.Spawn(push());
+  co_await Split();
+  while (!pushing.empty()) co_await io::Sleep(runtime_, kPause);
+  co_return co_await AwaitRecords();
+}
+
 Task<Result<>> Splits::Purge() {
   const Instant asked = cluster_.world().WallTime();
   NEAP_CO_LET(const auto views, co_await desk_.Run("db show growing", ShowProved));
@@ -255,16 +274,35 @@ Result<> Splits::CheckRecords() const {
   return {};
 }
 
+Task<Result<>> Splits::AwaitRecords() {
+  const Uptime deadline = runtime_.Now() + kFinishWithin;
+  while (!CheckRecords() && runtime_.Now() < deadline) co_await io::Sleep(runtime_, kPause);
+  co_return CheckRecords();
+}
+
+bool Splits::IsCeding() const {
+  for (std::uint32_t number = 0; number < kMostPartitions; ++number) {
+    for (const Node* host : cluster_.hosts()) {
+      const replication::Replica* const replica =
+          host->Find(catalog::PartitionId(tenant_.id, number));
+      if (replica != nullptr && replica->primary() != nullptr &&
+          replica->store().history().manifest().cession)
+        return true;
+    }
+  }
+  return false;
+}
+
 Task<Result<>> Splits::CheckFinished() {
   NEAP_CO_TRY(pipeliners_.Check());
   if (cloned_) NEAP_CO_TRY(co_await Drop(kCopy));
   if (!filled_) co_return co_await Drop();
   const Uptime deadline = runtime_.Now() + kFinishWithin;
-  while (!CheckRecords() && runtime_.Now() < deadline) co_await io::Sleep(runtime_, kPause);
-  NEAP_CO_TRY(CheckRecords());
+  NEAP_CO_TRY(co_await AwaitRecords());
   NEAP_CO_TRY(co_await workload_.ReadBack(kFinishWithin));
   while (!co_await Inspect() && runtime_.Now() < deadline) co_await io::Sleep(runtime_, kPause);
-  co_return co_await Inspect();
+  NEAP_CO_TRY(co_await Inspect());
+  co_return co_await SplitBesideWaiters();
 }
 
 Task<Result<>> Splits::Drop() {

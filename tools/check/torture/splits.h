@@ -35,6 +35,7 @@ class Splits {
   Task<Result<>> Create();
   Task<Result<>> Fill();
   Task<> Split();
+  Task<Result<>> SplitBesideWaiters();
   Task<Result<>> Purge();
   Task<Result<>> MakeCopy();
   Task<Result<>> Copy();
@@ -42,6 +43,8 @@ class Splits {
   Task<Result<>> Inspect(std::string name);
   Task<Result<>> Drop(std::string name);
   [[nodiscard]] Result<> CheckRecords() const;
+  Task<Result<>> AwaitRecords();
+  [[nodiscard]] bool IsCeding() const;
   [[nodiscard]] std::size_t Count() const;
 
   // It has selected the family that only Fill writes to.
