@@ -61,6 +61,8 @@ Subscribers are registered in the first partition. For `PUBLISH` in another part
 | Listen to every partition | One client's messages can pass each other with no fault at all. A subscription is a write to each partition |
 | **The host publishes it after the commit, and before the reply** | A fault between the two loses the message, with `outcome unknown` or no reply. A script's `PUBLISH` returns 0 |
 
+An [outbox](what-a-partition-hands-on.md) has since replaced that.
+
 Shard channels go through the first partition too. So they outlast splits with no code, and don't scale.
 
 ## Cluster clients

@@ -10,4 +10,4 @@
 
 **What is left.** The outbox is from format 7, so the old relay runs until `upgrade --finish`.
 
-**The tests.** `PartitionMessagesTest.*`, and `Pipeliners::CountAndListen` in the simulation. Its only publisher had been one client, who stopped at the first doubt.
+**The tests.** `PartitionMessagesTest.*`, `PartitionMessagesInACrashTest.*`, and `Pipeliners::CountAndListen` in the simulation. Its only publisher had been one client, who stopped at the first doubt.

@@ -153,7 +153,7 @@ struct Engine::Parts {
   Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
-  std::optional<CededLines> ceded_lines;
+  std::optional<LinesUpdate> ceded_lines;
   Scope absorbing;
 };
 
@@ -167,7 +167,7 @@ void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(wr
 
 void Engine::TakeUpLines(LinesCopy& copy) { parts_->sleepers.TakeUp(copy); }
 
-void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
+void Engine::PutDownLines() { parts_->sleepers.PutDown(!parts_->memtables.behind()); }
 
 std::shared_ptr<Memtable> Engine::NewMemtable() const { return parts_->memtables.NewMemtable(); }
 
@@ -506,7 +506,7 @@ Task<Result<Snapshot>> Engine::Cede(Cession cession) {
 
 bool Engine::ceding() const { return parts_->context.manifest.cession.has_value(); }
 
-std::optional<CededLines> Engine::ceded_lines() const { return parts_->ceded_lines; }
+std::optional<LinesUpdate> Engine::ceded_lines() const { return parts_->ceded_lines; }
 
 Task<Semaphore::Permit> Engine::HoldWrites() { co_return co_await parts_->writers.Acquire(); }
 

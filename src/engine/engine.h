@@ -23,8 +23,8 @@
 
 namespace neap::engine {
 
-struct CededLines;
 class LinesCopy;
+struct LinesUpdate;
 class Memtable;
 
 // Has the first word on when a write runs, and the last on whether it is logged.
@@ -123,7 +123,7 @@ class Engine {
   Task<Result<Snapshot>> Cede(Cession cession);
   [[nodiscard]] bool ceding() const;
   // Who waited for those slots' keys. Absent if it was another primary that gave them up.
-  [[nodiscard]] std::optional<CededLines> ceded_lines() const;
+  [[nodiscard]] std::optional<LinesUpdate> ceded_lines() const;
   // Gives up what cannot be read of one of these files, once it has been mended. Call it until it
   // finds none. With no `mend`, there is no other copy.
   Task<Result<Salvaged>> Salvage(std::vector<FileId> files, Mend mend = nullptr);

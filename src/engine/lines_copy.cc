@@ -1,6 +1,7 @@
 #include "engine/lines_copy.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -52,7 +53,9 @@ std::optional<LinesUpdate> LinesCopy::Feed::Take(bool log_sent) {
       TakeChanges(clients_, copy_.clients_, update.joined, log_sent ? &update.left : nullptr);
   const bool keys =
       TakeChanges(keys_, copy_.ready_, update.readied, log_sent ? &update.served : nullptr);
-  if (!update.whole && !clients && !keys && untold == 0) return std::nullopt;
+  const bool parting = std::exchange(parting_changed_, false);
+  if (!update.whole && !clients && !keys && untold == 0 && !parting) return std::nullopt;
+  update.parting = copy_.parting_;
   return update;
 }
 
@@ -60,6 +63,7 @@ void LinesCopy::Feed::Stop() {
   unlink();
   clients_.clear();
   keys_.clear();
+  parting_changed_ = false;
 }
 
 void LinesCopy::SetClient(Instant since, const Lines::Client* client) {
@@ -93,15 +97,28 @@ std::optional<ReadersAnswer> LinesCopy::AnswerOf(Instant since) const {
 
 void LinesCopy::Forget() { Apply({.whole = true, .joined = {{Lines::kAbsentees}}}); }
 
-void LinesCopy::InheritFromParent(const CededLines& ceded) {
-  Apply(ceded.lines);
-  from_parent_ = {.kept = ceded.kept, .unseen = ceded.unseen};
+void LinesCopy::SetParting(Parting parting) {
+  parting_ = std::move(parting);
+  OnPartingChanged();
+}
+
+std::optional<Parting> LinesCopy::TakeParting() {
+  std::optional<Parting> parting = std::exchange(parting_, std::nullopt);
+  if (parting) OnPartingChanged();
+  return parting;
+}
+
+void LinesCopy::OnPartingChanged() {
+  for (Feed& feed : feeds_) {
+    feed.parting_changed_ = true;
+    feed.changed_();
+  }
 }
 
 void LinesCopy::Apply(const LinesUpdate& update) {
   NEAP_CHECK(feeds_.empty());
   resigned_ = false;
-  from_parent_ = {};
+  parting_ = update.parting;
   if (update.whole) {
     clients_.clear();
     ready_.clear();

@@ -9,13 +9,19 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "base/task.h"
 #include "engine/lines.h"
 
 namespace neap::engine {
+
+// What a primary knows as it stops writing some keys, in a handover or a split. It stays true until
+// another serves them. Without it, that one must suppose that any client may have missed a push.
+struct Parting {
+  std::vector<Instant> kept;  // The clients of which Sleepers::HasKeptPlaces was true.
+  std::vector<Bytes> unseen;  // Encoded puts: see Sleepers::Unseen.
+};
 
 struct LinesUpdate {
   struct Joined {
@@ -36,15 +42,10 @@ struct LinesUpdate {
   static constexpr std::size_t kFieldsInV5 = 5;
 
   std::vector<ReadersAnswer> answers;
-};
 
-// What a split's child is told of the clients that waited for its keys as its parent gave those up.
-// Nothing can put the keys from then until the child serves, so it stays true however late it
-// comes.
-struct CededLines {
-  LinesUpdate lines;
-  std::vector<Instant> kept;  // The clients of which Sleepers::HasKeptPlaces was true.
-  std::vector<Bytes> unseen;  // Encoded puts: see Sleepers::Unseen.
+  static constexpr std::size_t kFieldsInV6 = 6;
+
+  std::optional<Parting> parting;  // Each update has it for as long as it is true.
 };
 
 class LinesCopy {
@@ -56,7 +57,9 @@ class LinesCopy {
     Feed(const LinesCopy& copy, std::function<void()> changed)
         : copy_(copy), changed_(std::move(changed)) {}
 
-    [[nodiscard]] bool empty() const { return clients_.empty() && keys_.empty(); }
+    [[nodiscard]] bool empty() const {
+      return clients_.empty() && keys_.empty() && !parting_changed_;
+    }
     // The first is whole. What has gone is kept back until `log_sent`, so that no backup forgets a
     // client before it has the entry that served it.
     [[nodiscard]] std::optional<LinesUpdate> Take(bool log_sent);
@@ -71,6 +74,7 @@ class LinesCopy {
     std::set<Instant> clients_;
     std::set<KeyHash> keys_;
     std::uint64_t answers_told_ = 0;
+    bool parting_changed_ = false;
   };
 
   LinesCopy() { Forget(); }
@@ -82,28 +86,30 @@ class LinesCopy {
   void AddAnswer(const ReadersAnswer& answer);
   [[nodiscard]] std::optional<ReadersAnswer> AnswerOf(Instant since) const;
 
-  // On a backup.
+  // On a backup, or on a split's child before it has a primary.
   void Forget();
   void Apply(const LinesUpdate& update);
   // The primary that it came from has stepped down, and so its host still has its own clients.
   void OnResigned() { resigned_ = true; }
   [[nodiscard]] bool resigned() const { return resigned_; }
 
-  // On a child, before its first primary begins. That one takes what the copy has no place for.
-  void InheritFromParent(const CededLines& ceded);
-  [[nodiscard]] CededLines TakeFromParent() { return std::exchange(from_parent_, {}); }
+  // It goes with the next update, and so does its end, before any later entry.
+  void SetParting(Parting parting);
+  [[nodiscard]] std::optional<Parting> TakeParting();
 
   [[nodiscard]] const std::map<Instant, Lines::Client>& clients() const { return clients_; }
   [[nodiscard]] const std::map<KeyHash, Lines::Turn>& ready() const { return ready_; }
   [[nodiscard]] bool complete() const { return !clients_.contains(Lines::kAbsentees); }
 
  private:
+  void OnPartingChanged();
+
   std::map<Instant, Lines::Client> clients_;
   std::map<KeyHash, Lines::Turn> ready_;
   std::vector<ReadersAnswer> answers_;  // Oldest first.
   std::uint64_t answers_added_ = 0;
   bool resigned_ = false;
-  CededLines from_parent_;
+  std::optional<Parting> parting_;
   mutable internal::LinkedList<Feed> feeds_;
 };
 

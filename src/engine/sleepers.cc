@@ -32,6 +32,10 @@ constexpr std::size_t kPlacesSweptAtOnce = 4096;
 // An older host would not say in time that the client of a try that stays has gone.
 bool MayStay(const io::Runtime& runtime) { return runtime.format() >= Format::kV6; }
 
+bool MayWaitIn(const SlotSet& slots, const Lines::Client& client) {
+  return !client.slot || slots.Contains(*client.slot);
+}
+
 // It stands for all of a client's places.
 Lines::Place AnyPlaceOf(Instant since) { return {.since = since}; }
 
@@ -120,39 +124,56 @@ void Sleepers::TakeUp(LinesCopy& copy) {
   }
   const std::map<KeyHash, Lines::Turn> ready = copy.ready();
   for (const auto& [key, turn] : ready) lines_.InheritReady(key, turn);
-  const CededLines ceded = copy.TakeFromParent();
-  for (const Instant since : ceded.kept) {
+  if (const std::optional<Parting> parting = copy.TakeParting()) GoOnFrom(*parting);
+  for (const auto& [key, turn] : ready) WakeAt(key);
+}
+
+void Sleepers::GoOnFrom(const Parting& parting) {
+  const auto malformed = [](const Bytes& put) {
+    return put.empty() || !CheckWrites(put.view(), SIZE_MAX);
+  };
+  if (std::ranges::any_of(parting.unseen, malformed)) return;
+  for (const Instant since : parting.kept) {
     if (lines_.Find(since) != nullptr) recalled_.insert(since);
   }
-  for (const Bytes& put : ceded.unseen) {
+  for (const Bytes& put : parting.unseen) {
     std::string_view rest = put.view();
     const Write write = TakeWrite(rest);
     const KeyHash key = HashOf(write.family, write.entry.key);
     if (lines_.IsReady(key)) unseen_[key] = put;
   }
-  for (const auto& [key, turn] : ready) WakeAt(key);
 }
 
-std::optional<CededLines> Sleepers::LinesIn(const SlotSet& slots) const {
-  if (copy_ == nullptr) return std::nullopt;
-  CededLines ceded{.lines = {.whole = true}};
+Parting Sleepers::PartingFrom(const SlotSet& slots) const {
+  Parting parting;
   for (const auto& [since, client] : copy_->clients()) {
-    if (client.slot && !slots.Contains(*client.slot)) continue;
-    ceded.lines.joined.push_back({since, client});
-    ceded.lines.joined.back().client.at_primary = false;
-    if (HasKeptPlaces(since)) ceded.kept.push_back(since);
+    if (MayWaitIn(slots, client) && HasKeptPlaces(since)) parting.kept.push_back(since);
   }
-  // The child forgets those at which none of its clients stands.
-  for (const auto& [key, turn] : copy_->ready()) ceded.lines.readied.push_back({key, turn});
   for (const auto& [key, put] : unseen_) {
     const table::Entry entry = EntryOf(put.view());
-    if (entry.typed && slots.Contains(SlotOf(entry.key))) ceded.unseen.push_back(put);
+    if (entry.typed && slots.Contains(SlotOf(entry.key))) parting.unseen.push_back(put);
   }
-  return ceded;
+  return parting;
 }
 
-void Sleepers::PutDown() {
-  if (copy_ != nullptr) copy_->OnResigned();
+std::optional<LinesUpdate> Sleepers::LinesIn(const SlotSet& slots) const {
+  if (copy_ == nullptr) return std::nullopt;
+  LinesUpdate lines{.whole = true, .parting = PartingFrom(slots)};
+  for (const auto& [since, client] : copy_->clients()) {
+    if (!MayWaitIn(slots, client)) continue;
+    lines.joined.push_back({since, client});
+    lines.joined.back().client.at_primary = false;
+  }
+  // The child forgets those at which none of its clients stands.
+  for (const auto& [key, turn] : copy_->ready()) lines.readied.push_back({key, turn});
+  return lines;
+}
+
+void Sleepers::PutDown(bool all_writes_seen) {
+  if (copy_ == nullptr) return;
+  copy_->OnResigned();
+  if (all_writes_seen && !lines_.empty() && runtime_.format() >= Format::kV7)
+    copy_->SetParting(PartingFrom(SlotSet::All()));
   copy_ = nullptr;
   lines_.set_copy(nullptr);
 }

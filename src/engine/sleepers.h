@@ -76,9 +76,10 @@ class Sleepers {
   // Gives the copy's clients their places, which lapse like any others, and keeps it up to date.
   void TakeUp(LinesCopy& copy);
   // The copy stays as it is from now, so that clients that are turned away keep their places there.
-  void PutDown();
+  // `all_writes_seen` is false while OnWrites has yet to be given some that are logged.
+  void PutDown(bool all_writes_seen);
   // As those slots are given up. Absent if the copy has been put down.
-  [[nodiscard]] std::optional<CededLines> LinesIn(const SlotSet& slots) const;
+  [[nodiscard]] std::optional<LinesUpdate> LinesIn(const SlotSet& slots) const;
   // Before TakeUp, if the copy is not complete: some of the last primary's final writes, which its
   // clients may not have been served.
   void Inherit(std::string_view writes);
@@ -106,7 +107,7 @@ class Sleepers {
 
   [[nodiscard]] const Lines& lines() const { return lines_; }
   [[nodiscard]] bool has_waiters() const { return !lines_.empty() || !expected_pushes_.empty(); }
-  // Whether that client has had its places ever since its last try, here or at a split's parent.
+  // Whether that client has had its places ever since its last try, here or before a Parting.
   [[nodiscard]] bool HasKeptPlaces(Instant since) const {
     return lines_.Find(since) != nullptr &&
            (!taken_up_.contains(since) || recalled_.contains(since));
@@ -126,6 +127,8 @@ class Sleepers {
   struct Sleeper;
   using Places = std::multimap<Lines::Place, Sleeper*>;
 
+  [[nodiscard]] Parting PartingFrom(const SlotSet& slots) const;
+  void GoOnFrom(const Parting& parting);
   void TakeVisit(const Visit& visit, bool copied);
   Task<> Sleep(Instant since, Duration most, bool stays);
   void Summon();
@@ -149,7 +152,7 @@ class Sleepers {
   LinesCopy* copy_ = nullptr;
   std::set<Instant> taken_up_;  // The clients from the copy that have not tried since.
   std::set<Instant>
-      recalled_;  // Those that a split wants to try again, and that have missed nothing.
+      recalled_;  // Those that must try again after a Parting, and have missed nothing.
   Places vigils_;
   Places listeners_;
   Places giving_way_;

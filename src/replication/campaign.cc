@@ -359,7 +359,7 @@ void Replica::Lead() {
     store_.Restore({seed_->manifest, base, seed_->time, base.index});
   }
   if (NeedsSeed() && seed_->lines) {
-    store_.lines().InheritFromParent(*seed_->lines);
+    store_.lines().Apply(*seed_->lines);
   } else if (config.epoch == 1 && !IsSplittingOff(record())) {
     store_.lines().Apply({.whole = true});  // Nobody can be waiting.
   }

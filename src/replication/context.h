@@ -29,7 +29,7 @@ struct Seed {
   engine::Manifest manifest;
   Instant time{};
   std::vector<files::FileRef> files;
-  std::shared_ptr<const engine::CededLines> lines;  // For a split's child, if its parent has them.
+  std::shared_ptr<const engine::LinesUpdate> lines;  // For a split's child, if its parent has them.
 };
 
 // What a replica that is no longer wanted would give up.

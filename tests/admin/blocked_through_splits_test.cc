@@ -38,6 +38,11 @@ class BlockedThroughSplitsTest : public RoutedTest {
     ASSERT_TRUE(world.RunUntil([&] { return reached(parent.history()); }));
   }
 
+  NodeName Follower() {
+    const catalog::Config config = Records()[0].config;
+    return config.in_sync[config.in_sync[0] == config.primary ? 1 : 0];
+  }
+
   [[nodiscard]] std::string Popped(const std::string& job) const {
     return fmt::format("[{} {}]", key, job);
   }
@@ -79,7 +84,7 @@ TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNone) {
 TEST_F(BlockedThroughSplitsTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
   Block(far);
   // The last flush then comes after the expiry, and drops it.
-  for (const NodeName& host : Records()[0].config.in_sync) {
+  for (const NodeName& host : catalog::Members(Records()[0])) {
     if (NumberOf(host) != near)
       rig.machine(NumberOf(host)).network().conditions().latency = {3ms, 3ms};
   }
@@ -93,12 +98,23 @@ TEST_F(BlockedThroughSplitsTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
   EXPECT_EQ(workers[0].Receive(), Popped("1"));
 }
 
+// Bug 31.100. A split is followed by moves.
+TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNoneInAMove) {
+  for (const std::size_t host : {near, near, far}) Block(host);
+  ASSERT_EQ(Pipe(*producer, {{"MULTI"}, {"RPUSH", key, "1"}, {"PEXPIRE", key, "50"}, {"EXEC"}})[3],
+            "[1 1]");
+  ASSERT_EQ(workers[0].Receive(), Popped("1"));
+  rig.Must(MoveDatabase(Operator(), "big:0", Follower()));
+  world.RunFor(2s);
+  ASSERT_EQ(producer->Do({"RPUSH", key, "2", "3"}), "2");
+  EXPECT_EQ(workers[1].Receive(), Popped("2"));
+  EXPECT_EQ(workers[2].Receive(), Popped("3"));
+}
+
 // It has not been told who waits, and so must suppose that anyone does.
 TEST_F(BlockedThroughSplitsTest, TheyAreServedFirstIfTheParentsPrimaryDiesMeanwhile) {
   Block(far);
-  std::vector<NodeName> followers = Records()[0].config.in_sync;
-  std::erase(followers, Records()[0].config.primary);
-  host::Tenant other = Connect(NumberOf(followers[0]));
+  host::Tenant other = Connect(NumberOf(Follower()));
   BeginSplit();
   rig.machine(near).Kill();
   EXPECT_THAT(Pipe(other, {{"RPUSH", key, "job"}, {"DEL", key}}), ElementsAre("1", "0"));

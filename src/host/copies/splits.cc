@@ -49,14 +49,6 @@ Task<Result<CededImage>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& chan
   }
 }
 
-Result<> CheckLines(const engine::CededLines& ceded, std::size_t families) {
-  for (const Bytes& put : ceded.unseen) {
-    if (put.empty()) return Fail(ErrorKind::kInvalid, "its parent gave an empty write");
-    NEAP_TRY(engine::CheckWrites(put.view(), families));
-  }
-  return {};
-}
-
 KeptSlots SlotsAtEnd(const replication::History& history) {
   KeptSlots kept{history.manifest().slots, history.manifest().cession};
   for (LogIndex index = history.committed() + 1; index <= history.last().index; ++index) {
@@ -102,7 +94,6 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
   NEAP_CO_LET(CededImage ceded, co_await WhenEither(channel->Call(request, kCedeLimit),
                                                     WhileItAnswers(runtime, *channel)));
   Image image{std::move(ceded.manifest), ceded.time, std::move(ceded.clock)};
-  if (ceded.lines) NEAP_CO_TRY(CheckLines(*ceded.lines, child.settings.all_families()));
   NEAP_CO_TRY(engine::CheckManifest(image.manifest, SIZE_MAX, replication::kMaxIndex));
   if (!Satisfies(image.manifest.cession, request.cession))
     co_return Fail(ErrorKind::kInvalid, "its parent gave an image that has other slots");
@@ -122,7 +113,7 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
   replication::Seed seed = SeedOf(std::move(image), std::move(files));
-  if (ceded.lines) seed.lines = std::make_shared<engine::CededLines>(*std::move(ceded.lines));
+  if (ceded.lines) seed.lines = std::make_shared<engine::LinesUpdate>(*std::move(ceded.lines));
   co_return seed;
 }
 

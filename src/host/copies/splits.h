@@ -30,7 +30,7 @@ struct CededImage {
   engine::Manifest manifest;
   Instant time{};
   std::optional<clock::Mark> clock;
-  std::optional<engine::CededLines> lines;
+  std::optional<engine::LinesUpdate> lines;
 };
 
 // To the parent's primary. As Export, of a moment after it has given up the slots.
