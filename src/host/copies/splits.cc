@@ -49,6 +49,18 @@ Task<Result<CededImage>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& chan
   }
 }
 
+Task<Result<CededImage>> AskToCede(io::Runtime& runtime, rpc::Channel& channel, CedeSlots request) {
+  if (runtime.format() >= Format::kV7)
+    co_return co_await channel.Call(CedeWithLines{request}, kCedeLimit);
+  NEAP_CO_LET(Image image, co_await channel.Call(request, kCedeLimit));
+  co_return CededImage{std::move(image)};
+}
+
+Task<Result<Image>> ImageAlone(Task<Result<CededImage>> ceding) {
+  NEAP_CO_LET(CededImage ceded, co_await std::move(ceding));
+  co_return std::move(ceded.image);
+}
+
 KeptSlots SlotsAtEnd(const replication::History& history) {
   KeptSlots kept{history.manifest().slots, history.manifest().cession};
   for (LogIndex index = history.committed() + 1; index <= history.last().index; ++index) {
@@ -66,7 +78,10 @@ void Splits::Serve(rpc::Handlers& handlers) {
   handlers.On<PrepareChild>(
       [this](rpc::Channel&, PrepareChild request) { return Prepare(request.child); });
   handlers.On<CedeSlots>([this](rpc::Channel& channel, CedeSlots request) {
-    return Cede(channel, std::move(request));
+    return ImageAlone(Cede(channel, std::move(request)));
+  });
+  handlers.On<CedeWithLines>([this](rpc::Channel& channel, CedeWithLines message) {
+    return Cede(channel, std::move(message.request));
   });
   handlers.On<DescribeSlots>(
       [this](rpc::Channel&, DescribeSlots request) -> Task<Result<KeptSlots>> {
@@ -91,9 +106,9 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
       rpc::Channel::Dial(runtime, context_.network, {primary->peer, primary->name}, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2 * replication::kSilence));
   const CedeSlots request{parent.id, {child.id, child.settings.first_slots.value_or(SlotSet{})}};
-  NEAP_CO_LET(CededImage ceded, co_await WhenEither(channel->Call(request, kCedeLimit),
+  NEAP_CO_LET(CededImage ceded, co_await WhenEither(AskToCede(runtime, *channel, request),
                                                     WhileItAnswers(runtime, *channel)));
-  Image image{std::move(ceded.manifest), ceded.time, std::move(ceded.clock)};
+  Image& image = ceded.image;
   NEAP_CO_TRY(engine::CheckManifest(image.manifest, SIZE_MAX, replication::kMaxIndex));
   if (!Satisfies(image.manifest.cession, request.cession))
     co_return Fail(ErrorKind::kInvalid, "its parent gave an image that has other slots");
@@ -212,8 +227,8 @@ Task<Result<CededImage>> Splits::Cede(rpc::Channel& channel, CedeSlots request) 
     const auto cede = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.Cede(request.cession));
       loans_.Lend(channel, request.parent, snapshot, primary->logged_time());
-      Image image = ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest));
-      ceded = {std::move(image.manifest), image.time, std::move(image.clock), engine.ceded_lines()};
+      ceded = {ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest)),
+               engine.ceded_lines()};
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(cede));

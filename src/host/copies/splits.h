@@ -22,23 +22,24 @@ struct PrepareChild {
   DbId child{};
 };
 
-// It begins as an Image does, which is all that the last format has of it.
-struct CededImage {
-  static constexpr bool kAdvisory = true;
-  static constexpr std::size_t kFieldsInV6 = 3;
-
-  engine::Manifest manifest;
-  Instant time{};
-  std::optional<clock::Mark> clock;
-  std::optional<engine::LinesUpdate> lines;
-};
-
 // To the parent's primary. As Export, of a moment after it has given up the slots.
 struct CedeSlots {
   static constexpr rpc::Type kType = 181;
-  using Reply = CededImage;
+  using Reply = Image;
   DbId parent{};
   engine::Cession cession;
+};
+
+struct CededImage {
+  Image image;
+  std::optional<engine::LinesUpdate> lines;  // See Engine::ceded_lines.
+};
+
+// From format 7, in its place.
+struct CedeWithLines {
+  static constexpr rpc::Type kType = 183;
+  using Reply = CededImage;
+  CedeSlots request;
 };
 
 // Whose keys a replica would have if all of its log were to commit.

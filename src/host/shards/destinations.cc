@@ -37,6 +37,7 @@ std::optional<DbId> IdIn(const Message& message) {
 }
 std::optional<DbId> IdIn(const PrepareChild& message) { return message.child; }
 std::optional<DbId> IdIn(const CedeSlots& message) { return message.parent; }
+std::optional<DbId> IdIn(const CedeWithLines& message) { return message.request.parent; }
 std::optional<DbId> IdIn(const ImportFrom& message) { return message.import.id; }
 std::optional<DbId> IdIn(const DescribeReplicas& message) {
   return message.ids.size() == 1 ? std::optional(message.ids.front()) : std::nullopt;
@@ -131,7 +132,7 @@ void ToAll(Table& table) {
 
 Table MakeTable() {
   Table table;
-  ToOwner<replication::ForShard, Export, ExportAtBarrier, CedeSlots, Import,
+  ToOwner<replication::ForShard, Export, ExportAtBarrier, CedeSlots, CedeWithLines, Import,
           archive::ImportWithLog>(table, kWithChannel);
   ToOwner<files::ReadChunk, files::ReadRecipe, files::ReadRemains>(table, kWithIdleChannel);
   ToOwner<replication::Poll, replication::Restore, replication::Stock, files::DoubtFile>(table,
