@@ -32,6 +32,10 @@ constexpr std::size_t kPlacesSweptAtOnce = 4096;
 // An older host would not say in time that the client of a try that stays has gone.
 bool MayStay(const io::Runtime& runtime) { return runtime.format() >= Format::kV6; }
 
+bool MayWaitIn(const SlotSet& slots, const Lines::Client& client) {
+  return !client.slot || slots.Contains(*client.slot);
+}
+
 // It stands for all of a client's places.
 Lines::Place AnyPlaceOf(Instant since) { return {.since = since}; }
 
@@ -120,11 +124,56 @@ void Sleepers::TakeUp(LinesCopy& copy) {
   }
   const std::map<KeyHash, Lines::Turn> ready = copy.ready();
   for (const auto& [key, turn] : ready) lines_.InheritReady(key, turn);
+  if (const std::optional<Parting> parting = copy.TakeParting()) GoOnFrom(*parting);
   for (const auto& [key, turn] : ready) WakeAt(key);
 }
 
-void Sleepers::PutDown() {
-  if (copy_ != nullptr) copy_->OnResigned();
+void Sleepers::GoOnFrom(const Parting& parting) {
+  const auto malformed = [](const Bytes& put) {
+    return put.empty() || !CheckWrites(put.view(), SIZE_MAX);
+  };
+  if (std::ranges::any_of(parting.unseen, malformed)) return;
+  for (const Instant since : parting.kept) {
+    if (lines_.Find(since) != nullptr) recalled_.insert(since);
+  }
+  for (const Bytes& put : parting.unseen) {
+    std::string_view rest = put.view();
+    const Write write = TakeWrite(rest);
+    const KeyHash key = HashOf(write.family, write.entry.key);
+    if (lines_.IsReady(key)) unseen_[key] = put;
+  }
+}
+
+Parting Sleepers::PartingFrom(const SlotSet& slots) const {
+  Parting parting;
+  for (const auto& [since, client] : copy_->clients()) {
+    if (MayWaitIn(slots, client) && HasKeptPlaces(since)) parting.kept.push_back(since);
+  }
+  for (const auto& [key, put] : unseen_) {
+    const table::Entry entry = EntryOf(put.view());
+    if (entry.typed && slots.Contains(SlotOf(entry.key))) parting.unseen.push_back(put);
+  }
+  return parting;
+}
+
+std::optional<LinesUpdate> Sleepers::LinesIn(const SlotSet& slots) const {
+  if (copy_ == nullptr) return std::nullopt;
+  LinesUpdate lines{.whole = true, .parting = PartingFrom(slots)};
+  for (const auto& [since, client] : copy_->clients()) {
+    if (!MayWaitIn(slots, client)) continue;
+    lines.joined.push_back({since, client});
+    lines.joined.back().client.at_primary = false;
+  }
+  // The child forgets those at which none of its clients stands.
+  for (const auto& [key, turn] : copy_->ready()) lines.readied.push_back({key, turn});
+  return lines;
+}
+
+void Sleepers::PutDown(bool all_writes_seen) {
+  if (copy_ == nullptr) return;
+  copy_->OnResigned();
+  if (all_writes_seen && !lines_.empty() && runtime_.format() >= Format::kV7)
+    copy_->SetParting(PartingFrom(SlotSet::All()));
   copy_ = nullptr;
   lines_.set_copy(nullptr);
 }
@@ -144,6 +193,7 @@ Task<> Sleepers::Await(const Vigil& vigil) {
   const Instant since = vigil.since;
   const Lines::Client* const client = lines_.Find(since);
   if (client == nullptr || client->keys != HashesOf(vigil.family, vigil.keys)) co_return;
+  if (recalled_.contains(since)) co_return ExpectBack(since);
   const std::vector<std::size_t> ready = lines_.ReadyFor(since, client->keys);
   const auto has_turn = [&](std::size_t index) {
     return client->role != Role::kTaker ||
@@ -254,7 +304,10 @@ void Sleepers::OnWrites(const Bytes& logged, const Memtable& memtable) {
   }
 }
 
-void Sleepers::EndVigils() {
+void Sleepers::RecallAll() {
+  for (const auto& [since, woken] : awake_) {
+    if (!taken_up_.contains(since)) recalled_.insert(since);
+  }
   for (Places* places : {&vigils_, &listeners_}) {
     while (!places->empty()) places->begin()->second->Wake();
   }
@@ -324,6 +377,7 @@ void Sleepers::TakeVisit(const Visit& visit, bool copied) {
   lines_.Leave(visit.since);
   awake_.erase(visit.since);
   taken_up_.erase(visit.since);
+  recalled_.erase(visit.since);
   if (copy_ != nullptr && copied) {
     if (visit.answer && runtime_.format() >= Format::kV6) copy_->AddAnswer(*visit.answer);
     copy_->SetClient(visit.since, visit.waits_on ? &*visit.waits_on : nullptr);

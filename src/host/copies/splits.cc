@@ -42,11 +42,23 @@ Task<Result<files::FileRef>> CopyLocally(const Parent& parent, FileInfo file,
 }
 
 // A silent channel hides that its host has restarted.
-Task<Result<Image>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& channel) {
+Task<Result<CededImage>> WhileItAnswers(io::Runtime& runtime, rpc::Channel& channel) {
   for (;;) {
     co_await io::Sleep(runtime, replication::kSilence / 2);
     NEAP_CO_TRY(co_await channel.Call(control::Ping{}, replication::kSilence));
   }
+}
+
+Task<Result<CededImage>> AskToCede(io::Runtime& runtime, rpc::Channel& channel, CedeSlots request) {
+  if (runtime.format() >= Format::kV7)
+    co_return co_await channel.Call(CedeWithLines{request}, kCedeLimit);
+  NEAP_CO_LET(Image image, co_await channel.Call(request, kCedeLimit));
+  co_return CededImage{std::move(image)};
+}
+
+Task<Result<Image>> ImageAlone(Task<Result<CededImage>> ceding) {
+  NEAP_CO_LET(CededImage ceded, co_await std::move(ceding));
+  co_return std::move(ceded.image);
 }
 
 KeptSlots SlotsAtEnd(const replication::History& history) {
@@ -66,7 +78,10 @@ void Splits::Serve(rpc::Handlers& handlers) {
   handlers.On<PrepareChild>(
       [this](rpc::Channel&, PrepareChild request) { return Prepare(request.child); });
   handlers.On<CedeSlots>([this](rpc::Channel& channel, CedeSlots request) {
-    return Cede(channel, std::move(request));
+    return ImageAlone(Cede(channel, std::move(request)));
+  });
+  handlers.On<CedeWithLines>([this](rpc::Channel& channel, CedeWithLines message) {
+    return Cede(channel, std::move(message.request));
   });
   handlers.On<DescribeSlots>(
       [this](rpc::Channel&, DescribeSlots request) -> Task<Result<KeptSlots>> {
@@ -91,8 +106,9 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
       rpc::Channel::Dial(runtime, context_.network, {primary->peer, primary->name}, nullptr);
   NEAP_CO_TRY(co_await channel->Greeted(2 * replication::kSilence));
   const CedeSlots request{parent.id, {child.id, child.settings.first_slots.value_or(SlotSet{})}};
-  NEAP_CO_LET(Image image, co_await WhenEither(channel->Call(request, kCedeLimit),
-                                               WhileItAnswers(runtime, *channel)));
+  NEAP_CO_LET(CededImage ceded, co_await WhenEither(AskToCede(runtime, *channel, request),
+                                                    WhileItAnswers(runtime, *channel)));
+  Image& image = ceded.image;
   NEAP_CO_TRY(engine::CheckManifest(image.manifest, SIZE_MAX, replication::kMaxIndex));
   if (!Satisfies(image.manifest.cession, request.cession))
     co_return Fail(ErrorKind::kInvalid, "its parent gave an image that has other slots");
@@ -111,7 +127,9 @@ Task<Result<replication::Seed>> Splits::Seed(Database child) {
                                           parent.id, child.id, Duration::zero()));
   }
   image.manifest = ManifestOfChild(std::move(image.manifest), image.time);
-  co_return SeedOf(std::move(image), std::move(files));
+  replication::Seed seed = SeedOf(std::move(image), std::move(files));
+  if (ceded.lines) seed.lines = std::make_shared<engine::LinesUpdate>(*std::move(ceded.lines));
+  co_return seed;
 }
 
 Task<Result<>> Splits::PrepareMembers(Database child) {
@@ -202,19 +220,20 @@ Task<bool> Splits::FollowParent(replication::Context& folder, DbId child, const 
   co_return false;
 }
 
-Task<Result<Image>> Splits::Cede(rpc::Channel& channel, CedeSlots request) {
-  Image image;
+Task<Result<CededImage>> Splits::Cede(rpc::Channel& channel, CedeSlots request) {
+  CededImage ceded;
   replication::Served served = replication::Served::kMoved;
   if (replication::Primary* const primary = replicas_.PrimaryOf(request.parent)) {
     const auto cede = [&](engine::Engine& engine) -> Task<Result<>> {
       NEAP_CO_LET(engine::Snapshot snapshot, co_await engine.Cede(request.cession));
       loans_.Lend(channel, request.parent, snapshot, primary->logged_time());
-      image = ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest));
+      ceded = {ImageOf(*replicas_.Find(request.parent), std::move(snapshot.manifest)),
+               engine.ceded_lines()};
       co_return {};
     };
     NEAP_CO_LET(served, co_await primary->Use(cede));
   }
-  if (served == replication::Served::kDone) co_return image;
+  if (served == replication::Served::kDone) co_return ceded;
   co_return Fail(ErrorKind::kUnavailable, "{} is not its parent's primary", context_.self);
 }
 

@@ -237,6 +237,13 @@ std::shared_ptr<Router::Way> Router::WayOf(const std::shared_ptr<Route>& route) 
   return way;
 }
 
+// For a batch that no connection has sent.
+Task<Result<>> Router::RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch,
+                              std::string& out) {
+  const std::shared_ptr<Way> way = WayOf(route);
+  co_return co_await Run(*way, batch, out, nullptr);
+}
+
 void Router::Serve(rpc::Handlers& handlers) {
   locator_.Serve(handlers);
   outcomes_.Serve(handlers);
@@ -554,7 +561,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
     if (record.partition) tab.set_partition(id);
     const std::uint64_t per_s = record.settings.max_operations_per_s;
-    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.grows;
+    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.writes;
     Result<Duration> wait;
     if (record.partition && per_s > 0) {
       wait = co_await limit_shares_.Spend(record, batch.operations);
