@@ -138,3 +138,5 @@ In each of these the hosts see just what they would if `echo ... | nc` had sent 
   Only another reply could tell them apart, and there is none to send. To keep a reply's last byte back for that might do it, and was not tried.
 
 A check that the primary's epoch has not changed while a write waited for its ration, and the recall of a doubtful connection from its desk, came from reading. Neither has a test.
+
+The trust in replies, and with it the bound about a close after a reply, has since gone: see [An end is an end](an-end-is-an-end.md).

@@ -18,10 +18,16 @@ constexpr std::uint64_t kEveryKey = 1;
 }  // namespace
 
 WriteOrder::Place::Place(WriteOrder& order, DbId db, const redis::Batch& batch,
-                         Uptime waiting_since)
-    : order_(order), db_(db), batch_(batch), late_at_(waiting_since + redis::kHeldUp) {
+                         const Client& client, Hold hold)
+    : order_(order),
+      db_(db),
+      batch_(batch),
+      client_(client.id),
+      sent_after_(client.sent_after),
+      late_at_(client.waiting_since + redis::kHeldUp),
+      holds_every_key_(hold == Hold::kEveryKey) {
   if (!batch.writes) return;
-  const Uptime now = order.runtime_.Now();
+  const Uptime now = came_ = order.runtime_.Now();
   order.FindLate(now);
   number_ = ++order.writes_;
   holders_before_ = order.holders_;
@@ -30,7 +36,8 @@ WriteOrder::Place::Place(WriteOrder& order, DbId db, const redis::Batch& batch,
     awaited_ = keys.any || keys.script ? std::vector{kSomeKey} : std::move(keys.hashes);
     if (!awaited_.empty()) awaited_.push_back(kEveryKey);
   }
-  const bool young = late_at_ > now + kLeeway;
+  const bool young = hold == Hold::kOnceLate && late_at_ > now + kLeeway;
+  held_at_once_ = !young;
   (young ? order.young_ : order.late_).push_back(*this);
   if (young) order.first_late_at_ = std::min(order.first_late_at_, late_at_);
 }
@@ -46,7 +53,39 @@ Signal* WriteOrder::Place::Obstacle() {
   return nullptr;
 }
 
+redis::UsedKeys* WriteOrder::Place::OnRun(const Look& look) {
+  look_ = look;
+  used_ = {};
+  return batch_.writes ? &used_ : nullptr;
+}
+
+// A blocked client's first try has fixed its place in the order.
+bool WriteOrder::Place::may_be_passed() const {
+  if (used_.resumed || holds_every_key_ || (held_at_once_ && !used_.script)) return false;
+  return order_.LastOrdered(db_) > number_;
+}
+
+bool WriteOrder::Place::Passed() const {
+  return may_be_passed() &&
+         order_.history_.WrittenSince(came_, db_, client_, number_ + 1, used_.written);
+}
+
+bool WriteOrder::Place::Raced(Uptime led_since) const {
+  const Uptime open_at = OpenAt();
+  return open_at <= led_since ||
+         order_.history_.WrittenSince(open_at, db_, client_, /*least_number=*/0, used_.written);
+}
+
+// A bulk load has waited since it began, but its earlier writes show until when it had not ended.
+Uptime WriteOrder::Place::OpenAt() const {
+  if (!look_.ended) return came_;
+  const Uptime sent_after = look_.dated ? sent_after_ - look_.older : Uptime::min();
+  return late() ? std::max(sent_after, order_.history_.OpenAt(db_, client_)) : sent_after;
+}
+
 void WriteOrder::Place::OnOrdered() {
+  order_.history_.Add({db_, client_, used_.resumed ? 0 : number_, order_.runtime_.Now(), OpenAt()},
+                      used_);
   std::uint64_t& last = order_.LastOrdered(db_);
   last = std::max(last, number_);
   Leave();
@@ -62,7 +101,7 @@ void WriteOrder::Place::Leave() {
 void WriteOrder::Place::HoldKeys() {
   unlink();
   redis::WrittenKeys keys = redis::KeysOf(batch_);
-  if (keys.any) keys.hashes = {kEveryKey};
+  if (keys.any || holds_every_key_) keys.hashes = {kEveryKey};
   if (keys.hashes.empty()) return;
   keys.hashes.push_back(kSomeKey);
   const std::uint64_t number = order_.holders_++;

@@ -8,11 +8,6 @@ namespace neap::redis {
 namespace {
 
 constexpr Duration kPulse = kLeastStall * 2 / 3;
-// It looks this often for a reply to be taken or to bring a reset, but no longer than the second.
-constexpr Duration kEchoPause = 20ms;
-constexpr Duration kEchoLimit = 1s;
-// An end that was behind a backlog comes within this of the reply that let reading go on.
-constexpr Duration kEndFollows = 100ms;
 
 }  // namespace
 
@@ -24,7 +19,7 @@ Uptime Stalls::Ended() {
   const Duration gap = std::max(now - began, wall - std::exchange(awake_by_wall_, wall));
   if (gap >= kHeldUp) {
     ended_ = now;
-  } else if (gap >= kLeastStall) {
+  } else if (gap >= kLeastStall - kSpareMargin) {
     short_.push_back({began, now, gap});
   }
   return ended_;
@@ -48,7 +43,8 @@ void Stalls::Pulse() {
   pulse_.Set(kPulse, [this] { Pulse(); });
 }
 
-void Attendance::OnIdle() {
+void Attendance::OnIdle(bool whole) {
+  if (whole && !was_paused_) pipelined_ = false;
   if (!idle_since_) idle_since_ = runtime_.Now();
 }
 
@@ -71,18 +67,6 @@ void Attendance::OnPause(bool paused) {
   was_paused_ = was_paused_ || paused;
 }
 
-// A reply says nothing of a later end. But the end of a bulk load waits with its sender, and comes
-// as soon as reading has made room for it.
-void Attendance::OnReply() {
-  replied_after_end_ = ended_ || (was_paused_ && ended());
-  // Even in the same instant, it follows any loss of time that is known by now.
-  if (replied_after_end_ || was_paused_) replied_ = std::max(runtime_.Now(), lost_time_ + 1us);
-  if (ended_ || !was_paused_) return;
-  end_due_.Set(kEndFollows, [this] {
-    if (!ended()) replied_ = Uptime::min();
-  });
-}
-
 bool Attendance::ended() const {
   ended_ = ended_ || stream_.hung_up();
   return ended_;
@@ -98,12 +82,22 @@ void Attendance::OnEnd() {
   for (auto next = watchers_.begin(); next != watchers_.end();) (next++)->OnClientsEnd();
 }
 
-Uptime Attendance::waiting_since() {
+void Attendance::OnClosed() {
+  gone_ = true;
+  OnEnd();
+}
+
+bool Attendance::dated() {
   lost_time_ = std::max(lost_time_, stalls_.Ended());
+  return since_ >= lost_time_ + kBacklog;
+}
+
+Uptime Attendance::waiting_since() {
+  const bool lost = !dated();
   if (ended_ && !came_at_) came_at_ = dates_.CameAt(since_, runtime_.Now());
   const Uptime since =
       std::min(since_ - stalls_.Uncounted(since_), came_at_.value_or(since_)) - kLeastStall;
-  return since_ < lost_time_ + kBacklog ? std::min(since, lost_time_ - kHeldUp) : since;
+  return lost ? std::min(since, lost_time_ - kHeldUp) : since;
 }
 
 bool Attendance::late() {
@@ -111,41 +105,18 @@ bool Attendance::late() {
   return runtime_.Now() - since >= kHeldUp;
 }
 
-bool Attendance::Gone(Duration reply_lasts) {
-  if (gone_) return true;
-  if (!late() || !ended()) return false;
-  const Uptime lapsed = runtime_.Now() - (replied_after_end_ ? reply_lasts : kHeldUp);
-  return stream_.broken() || replied_ <= std::max(lost_time_, lapsed);
-}
-
-// This is asked about a write that has its place. It is enough that its client only stopped
-// sending, however long ago a reply showed that.
-bool Attendance::MayHaveGone() { return Gone(24h); }
-
+// Only a pipeline can be late by its own doing, as a bulk load is. Any other write has most likely
+// been given up, and in an overload it must buy no more work.
 Result<> Attendance::CheckPresent() {
-  gone_ = Gone(kHeldUp);
-  return Presence();
+  if (gone_ || (late() && ended() && (!pipelined_ || blocking_ || stream_.broken())))
+    return Dismiss();
+  return {};
 }
 
-bool Attendance::doubtful() { return !gone_ && !echoed_ && late() && ended(); }
+Result<> Attendance::Verify() { return ended() ? Dismiss() : Result<>(); }
 
-Task<> Attendance::AwaitEcho() {
-  if (Gone(kHeldUp)) co_return;  // There was no reply to send.
-  const Uptime deadline = runtime_.Now() + kEchoLimit;
-  do {
-    co_await io::Sleep(runtime_, kEchoPause);
-  } while (!stream_.broken() && stream_.untaken_bytes() > 0 && runtime_.Now() < deadline);
-  echoed_ = true;
-  OnReply();
-}
-
-Result<> Attendance::Verify() {
-  gone_ = gone_ || ended();
-  return Presence();
-}
-
-Result<> Attendance::Presence() const {
-  if (!gone_) return {};
+Failure Attendance::Dismiss() {
+  gone_ = true;
   Rare<"redis: a write is dropped because its client has gone">();
   return Fail(ErrorKind::kUnavailable, "the client stopped sending while its command had to wait");
 }

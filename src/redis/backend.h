@@ -51,6 +51,7 @@ struct Culprit {
 };
 
 class SlotCounts;
+struct UsedKeys;
 
 struct Venue {
   // Where a batch's scripts find what was compiled before. Without it, each starts afresh.
@@ -63,6 +64,7 @@ struct Venue {
   DbId whole{};
   SlotCounts* slot_counts = nullptr;
   std::optional<Instant> stayed;  // It stands for Header::resumed: see engine::Fence::OnStay.
+  UsedKeys* used = nullptr;       // Execute adds to it.
 };
 
 // Runs on the primary, and appends the batch's result to `out`. A command's own error is part of
@@ -96,17 +98,23 @@ class EndWatcher : public internal::Linked {
 // The client that a batch is run for. See redis/attendance.h.
 class Caller {
  public:
+  // No other connection to the cluster has it. Never zero.
+  [[nodiscard]] virtual std::uint64_t id() const = 0;
   // It may have been waiting since then. The batch is *late* from kHeldUp after that.
   [[nodiscard]] virtual Uptime waiting_since() = 0;
+  [[nodiscard]] virtual bool late() = 0;
   // Its input may have waited for longer than this machine's clocks show.
   virtual void OnLostTime() = 0;
-  // Whether the batch is late, and the client may have closed its connection.
-  [[nodiscard]] virtual bool MayHaveGone() = 0;
-  // Fails if so, and ever after. It trusts an old reply less than that does.
+  // If not, it is late, and may have waited since any time.
+  [[nodiscard]] virtual bool dated() = 0;
+  // Fails, and ever after, if the batch is late, the client has ended, and no primary need be asked
+  // whether it could still run.
   [[nodiscard]] virtual Result<> CheckPresent() = 0;
+  // A write has been dropped for its end, so none that follows may run. Returns the error.
+  [[nodiscard]] virtual Failure Dismiss() = 0;
   // The batch is a try of a command that may block.
   [[nodiscard]] virtual bool blocking() const = 0;
-  // It has closed its connection or stopped sending. It costs a system call.
+  // Either side has closed its connection, or it has stopped sending. It costs a system call.
   [[nodiscard]] virtual bool ended() const = 0;
   // The watcher is told as that is noticed, if it still exists, or at once if it has been. A client
   // has one for each partition that its pipeline is at.

@@ -34,14 +34,16 @@ Connection::Connection(Commons& commons, ConnectionId id, std::unique_ptr<io::St
       session_(commons, id, *this),
       stream_(std::make_unique<Lendable>(commons.desks, std::move(stream),
                                          [this] { OnAnsweredAtDesk(); })),
+      attendance_(commons.runtime, commons.stalls, *stream_, *stream_, id),
       sending_deadline_(commons.runtime),
       login_deadline_(commons.runtime) {
   stream_->Start(*this);
   scope_.Spawn(Serve());
 }
 
-// A closed stream would keep its unsent bytes for a while, on nobody's account.
 Connection::~Connection() {
+  OnClosing();
+  // A closed stream would keep its unsent bytes for a while, on nobody's account.
   if (stream_->unsent_bytes() > kGuaranteedBytes) stream_->Abort();
 }
 
@@ -139,6 +141,7 @@ Task<> Connection::Serve() {
     if (batched) parser_.Release();
     while (session_.has_batch() && !abandoned_) {
       co_await session_.RunBatch();
+      attendance_.OnAnswered();
       if (session_.has_batch() || batched) co_await EndTurn();
       if (backlog_.any()) ReviewBacklog();
     }
@@ -203,7 +206,9 @@ Task<> Connection::Answer(Status status) {
       session_.seat.pace.StartClock();
       co_await session_.Handle(parser_.args());
       session_.seat.pace.ReadClock();
-      if (!session_.has_batch()) session_.ReportCalls();
+      if (session_.has_batch()) break;
+      session_.ReportCalls();
+      attendance_.OnAnswered();
       break;
     case Status::kIncomplete:
       co_await AwaitInput();
@@ -237,7 +242,7 @@ Task<> Connection::AwaitInput() {
     SetPaused(false);
     OfferToDesks();
     awaiting_input_ = true;
-    attendance_.OnIdle();
+    attendance_.OnIdle(/*whole=*/parser_.empty());
     co_await session_.wake.Wait();
     awaiting_input_ = false;
   }
@@ -321,15 +326,12 @@ std::size_t Connection::max_unsent_bytes() const {
 // Sends what there is, and returns once the client has taken enough of it, or has been abandoned.
 Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
   io::Runtime& runtime = commons_.runtime;
-  // At a desk, neither a reply's progress nor the reset that it may bring would show.
-  if (stream_->lent() && attendance_.doubtful()) stream_->Await(/*may_be_lent=*/false, {});
   std::size_t least = SIZE_MAX;
   Uptime deadline;
   for (Flush(); stream_->unsent_bytes() > max_unsent_bytes; Flush()) {
     // A slow reader can take a long while to make room for more in the kernel's buffer.
     if (const std::size_t untaken = stream_->untaken_bytes(); untaken < least) {
       least = untaken;
-      attendance_.OnReply();
       deadline = runtime.Now() + kReadPatience;
     } else if (runtime.Now() >= deadline) {
       Rare<"redis: a client that stopped reading is disconnected">();
@@ -371,7 +373,6 @@ void Connection::Flush() {
     stream_->Write(session_.out.Share());
     session_.out.Reset();
     session_.seat.traffic().sent_bytes += write.size_bytes;
-    attendance_.OnReply();
     // A client that has gone may have left thousands of large reads. Small commands are finished.
     if (write.size_bytes >= kGulpBytes && stream_->broken()) abandoned_ = session_.quitting = true;
     if (stream_->unsent_bytes() > 0) {

@@ -25,6 +25,8 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   }
   // Has it look at Commons::draining.
   void Wake() { session_.wake.NotifyAll(); }
+  // It is about to be destroyed. A primary that has one of its writes is told.
+  void OnClosing() { attendance_.OnClosed(); }
   // Asked once in each kPatrolPause. Whether it must be destroyed, whatever it is doing.
   [[nodiscard]] bool Unwanted();
 
@@ -70,7 +72,7 @@ class Connection final : io::Stream::Receiver, Session::Pipe {
   RequestParser parser_;
   Session session_;
   std::unique_ptr<Lendable> stream_;
-  Attendance attendance_{commons_.runtime, commons_.stalls, *stream_, *stream_};
+  Attendance attendance_;
   tenancy::Backlog backlog_{commons_.arrears};
   std::uint64_t commands_ = 0;  // Since it last awaited input.
 

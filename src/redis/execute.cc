@@ -207,6 +207,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
         (call.footer.must_resend() || (header.block_steps && !CheckSlotsOfBlock(call))))
       break;
     NoteQueueWork(call, command->signature);
+    NoteUsedKeys(call, command->signature);
     if (header.block_steps && call.transaction.written_bytes() > kMaxMessageBytes)
       co_await call.transaction.DropSuperseded(written_before);
     if (meter.starved()) co_return Meter::Starved();

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/limits.h"
+#include "redis/used_keys.h"
 
 namespace neap::redis {
 namespace {
@@ -57,6 +58,8 @@ Task<bool> GiveWayAtKeys(Call& call, const Signature& signature, FamilyIndex fam
   co_return true;
 }
 
+std::uint64_t HashKey(std::string_view key) { return Checksum(key.substr(0, kKiB), key.size()); }
+
 // False if the steps may write any key. `steps` counts those that have been gone through.
 bool AddWrittenKeys(Decoder& decoder, WrittenKeys& keys, std::size_t& steps,
                     bool in_block = false) {
@@ -85,7 +88,7 @@ bool AddWrittenKeys(Decoder& decoder, WrittenKeys& keys, std::size_t& steps,
     const std::size_t end = (at.last < 0 ? step.args.size() : 0) + at.last + 1;
     for (std::size_t i = at.first; i < end; i += at.step) {
       if (keys.hashes.size() == kMostKeys) return false;
-      keys.hashes.push_back(Checksum(step.args[i].substr(0, kKiB), step.args[i].size()));
+      keys.hashes.push_back(HashKey(step.args[i]));
     }
   }
   return true;
@@ -119,6 +122,26 @@ WrittenKeys KeysOf(const Batch& batch) {
   if (decoder.Take<Header>().resumed) return keys;
   std::size_t steps = 0;
   return AddWrittenKeys(decoder, keys, steps) ? keys : WrittenKeys{.any = true};
+}
+
+void NoteUsedKeys(const Call& call, const Signature& signature) {
+  constexpr std::size_t kMostKeys = 16 * kTurnCommands;
+  UsedKeys* const used = call.venue.used;
+  const bool writes = signature.access > Access::kRead;
+  if (used == nullptr || !(writes || call.in_script) || signature.access == Access::kNone) return;
+  used->resumed = used->resumed || call.resumed;
+  used->script = used->script || call.in_script;
+  // A script is judged by the commands that it calls, and the host's own steps name no key.
+  if (signature.name.starts_with("eval")) return;
+  if (signature.keys == Keys::kNone && DataCommands().Find(signature.name) == nullptr) return;
+  UsedKeys::Set& keys = writes ? used->written : used->read;
+  const auto [first, last, step] = PossibleKeys(signature);
+  const std::size_t end = (last < 0 ? call.args.size() : 0) + last + 1;
+  keys.any = keys.any || keys.hashes.size() + end > kMostKeys || IsAmong(kSweeping, signature);
+  for (std::size_t i = first; i < end && !keys.any; i += step) {
+    const std::uint64_t hash = HashKey(call.args[i]);
+    if (keys.hashes.empty() || keys.hashes.back() != hash) keys.hashes.push_back(hash);
+  }
 }
 
 void NoteForBlocked(Call& call, const Signature& signature) {

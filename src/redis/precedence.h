@@ -20,5 +20,7 @@ namespace neap::redis {
 Task<bool> GiveWayToBlocked(Call& call, const Signature& signature);
 // After a step: what it means for the clients that are blocked, its own among them.
 void NoteForBlocked(Call& call, const Signature& signature);
+// After a step, or a command that a script calls: adds to Venue::used.
+void NoteUsedKeys(const Call& call, const Signature& signature);
 
 }  // namespace neap::redis

@@ -74,6 +74,8 @@ class Lobby {
   }
 
   void Finish(ConnectionId id) {
+    if (const auto found = connections_.find(id); found != connections_.end())
+      found->second.OnClosing();
     finished_.push_back(id);
     if (sweep_.pending()) return;
     sweep_.Set(Duration::zero(), [this] {

@@ -178,10 +178,6 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
   }
 }
 
-bool OwesEndedClient(const Session& session) {
-  return !session.out.view().empty() && session.pipe.attendance().ended();
-}
-
 // Of only so much that it holds up nobody.
 std::uint64_t Fingerprint(Args args, std::uint64_t seed) {
   for (const std::string_view word : args.first(std::min<std::size_t>(args.size(), 256))) {
@@ -292,7 +288,7 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   header.protocol = profile.protocol;
   found_no_room = false;
   const Load load{batch.access() >= Access::kShrink, batch.size_bytes(), header.may_wait};
-  if (MustWaitToSend(load)) co_await AwaitSending(load);
+  if (load.bulk()) co_await AwaitIntake(load.bytes);
   const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
   NoteSent(load, began, footer || found_no_room);
@@ -302,21 +298,6 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   }
   if (footer || found_no_room) co_return footer;
   co_return Failure(Explain(footer.error(), load.writes));
-}
-
-// The replies so far may be all that shows whether a client has only stopped sending.
-bool Session::MustWaitToSend(Load load) const {
-  return load.bulk() || (load.writes && (OwesEndedClient(*this) || pipe.attendance().doubtful()));
-}
-
-Task<> Session::AwaitSending(Load load) {
-  if (load.writes && pipe.attendance().doubtful()) {
-    co_await pipe.AwaitReader(SIZE_MAX);
-    co_await pipe.attendance().AwaitEcho();
-  } else if (load.writes && OwesEndedClient(*this)) {
-    co_await pipe.AwaitReader(SIZE_MAX);
-  }
-  if (load.bulk()) co_await AwaitIntake(load.bytes);
 }
 
 // If a repeat counted against the tenant's rate, a batch could be refused for its own first try.

@@ -43,6 +43,8 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   Task<Result<Served>> Use(std::function<Task<Result<>>(engine::Engine&)> work);
 
   [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+  // What was sent after this was logged by no earlier primary.
+  [[nodiscard]] Uptime began() const { return began_; }
   // Null until it first serves.
   [[nodiscard]] engine::Engine* engine() { return started_ ? &engine_ : nullptr; }
   [[nodiscard]] bool serving() const { return started_ && followers_.Present(); }
@@ -126,6 +128,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   std::function<void(catalog::Database)> heard_;
   std::uint64_t epoch_;
   LogIndex first_index_;
+  Uptime began_ = context_.runtime.Now();
   bool started_ = false;
   bool paused_ = false;
   bool loop_crowded_ = false;  // Other tenants were active on this host at the last request.

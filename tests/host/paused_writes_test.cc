@@ -28,6 +28,14 @@ struct Pause {
   Duration length{};
 };
 
+enum class Write : std::uint8_t {
+  kSet,
+  kScript,  // It declares another key.
+  kPop,     // The newer write is a push.
+};
+
+using Closed = sim::Network::Closed;
+
 struct Story {
   std::size_t entry = kPrimary;  // The host that the write is sent to.
   std::vector<Pause> pauses;
@@ -41,6 +49,11 @@ struct Story {
   Duration clock_error{};  // The entry's.
   bool reads_by_lease = false;
   int commands_behind = 0;
+  Write write = Write::kSet;
+  bool busy = false;  // It has just written, so even over a slow link its first try is in time.
+  bool owed_reply = false;  // To a command that is sent along with it.
+  Closed closed = Closed::kResets;
+  bool killed = false;  // Its host closes the connection.
   std::size_t hosts = 6;
   std::uint32_t shards = Cluster::DefaultShards();
   std::uint64_t seed = 1;
@@ -49,10 +62,13 @@ struct Story {
 std::string Describe(const Story& story) {
   std::string text = fmt::format(
       "seed {}: entry {}, newer by {}, patience {} ms, logged in {}, linked {}, expires {}, "
-      "latencies {} and {} ms, clock {} ms, by lease {}",
+      "latencies {} and {} ms, clock {} ms, by lease {}, write {}, owed a reply {}, closed in way "
+      "{}, "
+      "killed {}, busy {}",
       story.seed, story.entry, story.newer_entry, story.patience / 1ms, story.logged_in,
       story.linked, story.expires, story.latency / 1ms, story.followers_latency / 1ms,
-      story.clock_error / 1ms, story.reads_by_lease);
+      story.clock_error / 1ms, story.reads_by_lease, static_cast<int>(story.write),
+      story.owed_reply, static_cast<int>(story.closed), story.killed, story.busy);
   for (const auto& [host, kind, at, length] : story.pauses) {
     text += fmt::format("; host {} pauses in way {} at {} us for {} ms", host,
                         static_cast<int>(kind), at / 1us, length / 1ms);
@@ -66,17 +82,21 @@ class Stage {
     if (story.reads_by_lease) RestartToReadByLease();
     runtime(story.entry).SetClockError(story.clock_error);
     SetLatency(story.entry, story.latency);
+    laptop_.network().conditions().closed = story.closed;
     world_.RunFor(8s);
   }
 
   // What the key holds in the end, or "newer" if no newer write was acknowledged.
   std::string Play() {
     Tenant later(cluster_, laptop_, story_.newer_entry);
-    EXPECT_EQ(later.Do({"SET", "k", "first"}), "OK");
+    const bool pops = story_.write == Write::kPop;
+    EXPECT_EQ(later.Do({"SET", pops ? "other" : "k", "first"}), "OK");
     if (story_.logged_in) {
       EXPECT_TRUE(world_.Run(Connect().LogIn("acme", "secret", 15s)));
       if (story_.linked) EXPECT_TRUE(world_.Run(client_->Call({"GET", "k"}, 15s)));
     }
+    for (int i = 0; story_.busy && i < 4; ++i)
+      EXPECT_TRUE(world_.Run(client_->Call({"SET", "other", "v"}, 15s)));
     world_.RunFor(story_.linked ? world_.random().Between(0ms, 300ms) : Duration(7s));
     for (const std::size_t follower : {1, 2}) SetLatency(follower, story_.followers_latency);
 
@@ -85,11 +105,16 @@ class Stage {
     world_.RunFor(kLead);
     SendOld();
     world_.RunFor(story_.patience);
-    client_.reset();
+    if (!story_.killed) {
+      client_.reset();
+    } else if (later.Do({"CLIENT", "KILL", "TYPE", "normal"}) != "1") {
+      return "newer";
+    }
     world_.RunFor(1ms);
-    const bool acknowledged = later.Do({"SET", "k", "newer"}) == "OK";
+    const std::string reply = later.Do({pops ? "RPUSH" : "SET", "k", "newer"});
     world_.RunFor(10s);
-    return acknowledged ? later.Do({"GET", "k"}) : "newer";
+    if (reply != (pops ? "1" : "OK")) return "newer";
+    return pops ? later.Do({"LPOP", "k"}) : later.Do({"GET", "k"});
   }
 
  private:
@@ -111,8 +136,16 @@ class Stage {
   }
   void SendOld() {
     if (!story_.logged_in) Connect().Send({"AUTH", "acme", "secret"});
-    story_.expires ? client_->Send({"SET", "k", "old", "EX", "100000"})
-                   : client_->Send({"SET", "k", "old"});
+    if (story_.owed_reply) client_->Send({"SELECT", "0"});
+    if (story_.write == Write::kPop) {
+      client_->Send({"LPOP", "k"});
+    } else if (story_.write == Write::kScript) {
+      client_->Send({"EVAL", "redis.call('SET', 'k', 'old')", "1", "other"});
+    } else if (story_.expires) {
+      client_->Send({"SET", "k", "old", "EX", "100000"});
+    } else {
+      client_->Send({"SET", "k", "old"});
+    }
     for (int i = 0; i < story_.commands_behind; ++i) client_->Send({"GET", std::string(1000, 'k')});
   }
   void Plan(const Pause& pause, Duration lead) {
@@ -178,6 +211,54 @@ Story Draw(Kind kind, std::uint64_t seed) {
          together ? at : at + length + gap, random.Between(50ms, 1s)});
   }
   return story;
+}
+
+// The same pauses, with other writes and other ways to end.
+Story DrawWithAnyEnd(Kind kind, std::uint64_t seed) {
+  Story story = Draw(kind, seed + 1'000'000);
+  Random random(story.seed * 4 + static_cast<std::uint64_t>(kind) + 1'000'000'000);
+  story.write = Pick(random, {Write::kSet, Write::kScript, Write::kPop});
+  story.owed_reply = random.Chance(0.6);
+  story.closed = Pick(random, {Closed::kResets, Closed::kTakes, Closed::kTakes, Closed::kIsSilent});
+  story.killed = story.logged_in && random.Chance(0.2);
+  // Over this link no write is logged while it is young, so the client may give up at any time.
+  if (story.entry == kOutsider && random.Chance(0.4)) {
+    story.latency = 300ms;
+    story.busy = story.logged_in && story.linked;
+    story.patience = random.Between(10ms, 900ms);
+    if (random.Chance(0.5)) story.pauses.clear();
+  }
+  return story;
+}
+
+// Bugs 30.127 and 30.128.
+TEST(AClosedClientsWrite, UndoesNothingThoughAReplyBringsNoReset) {
+  for (const Closed closed : {Closed::kTakes, Closed::kIsSilent}) {
+    for (const Write write : {Write::kSet, Write::kPop}) {
+      ExpectNewerWriteStands({.entry = kOutsider,
+                              .pauses = {{kOutsider, Kind::kClocksRun, -500us, 900ms}},
+                              .write = write,
+                              .owed_reply = true,
+                              .closed = closed});
+    }
+  }
+}
+
+// Bug 30.60.
+TEST(AClosedClientsWrite, UndoesNothingAtAKeyThatItsScriptDidNotDeclare) {
+  ExpectNewerWriteStands({.entry = kOutsider,
+                          .patience = 550ms,
+                          .latency = 300ms,
+                          .write = Write::kScript,
+                          .busy = true});
+}
+
+// Bug 30.61.
+TEST(AClosedClientsWrite, UndoesNothingThatPassedItWhileItWasYoung) {
+  for (const Write write : {Write::kSet, Write::kPop}) {
+    ExpectNewerWriteStands(
+        {.entry = kOutsider, .patience = 320ms, .latency = 300ms, .write = write, .busy = true});
+  }
 }
 
 // Bug 29.20.
@@ -384,17 +465,22 @@ TEST(ASlowHostWithShards, HoldsUpNobodyWithAClientsFirstWrite) {
   }
 }
 
-class AnyPause : public testing::TestWithParam<std::tuple<Kind, std::uint32_t>> {};
-
-TEST_P(AnyPause, LetsNoClosedClientsWriteUndoANewerOne) {
-  const auto [kind, shards] = GetParam();
-  const char* const given = secure_getenv("NEAP_STORIES");
-  for (std::uint64_t seed = 1; seed <= (given != nullptr ? std::stoul(given) : 100); ++seed) {
-    Story story = Draw(kind, seed);
-    story.shards = shards;
-    ExpectNewerWriteStands(story);
+class AnyPause : public testing::TestWithParam<std::tuple<Kind, std::uint32_t>> {
+ protected:
+  static void PlayStories(Story (*draw)(Kind, std::uint64_t)) {
+    const auto [kind, shards] = GetParam();
+    const char* const given = secure_getenv("NEAP_STORIES");
+    for (std::uint64_t seed = 1; seed <= (given != nullptr ? std::stoul(given) : 100); ++seed) {
+      Story story = draw(kind, seed);
+      story.shards = shards;
+      ExpectNewerWriteStands(story);
+    }
   }
-}
+};
+
+TEST_P(AnyPause, LetsNoClosedClientsWriteUndoANewerOne) { PlayStories(Draw); }
+
+TEST_P(AnyPause, NorWhateverItWritesAndHoweverItEnds) { PlayStories(DrawWithAnyEnd); }
 
 INSTANTIATE_TEST_SUITE_P(KindsAndShards, AnyPause,
                          testing::Combine(testing::Values(Kind::kClocksRun, Kind::kWallIsPutRight,

@@ -14,11 +14,13 @@ struct Socket final : io::Stream, io::Dated {
   void Write(Bytes /*bytes*/) override {}
   [[nodiscard]] std::size_t unsent_bytes() const override { return 0; }
   [[nodiscard]] bool hung_up() const override { return stopped_sending; }
+  [[nodiscard]] bool broken() const override { return reset; }
   [[nodiscard]] Uptime CameAt(Uptime read_at, Uptime /*now*/) const override {
     return read_at - unread_for;
   }
 
   bool stopped_sending = false;
+  bool reset = false;
   Duration unread_for{};
 };
 
@@ -28,7 +30,7 @@ class Attending : public testing::Test {
   io::Runtime& runtime_ = world_.AddMachine("host").runtime();
   Stalls stalls_{runtime_};
   Socket socket_;
-  Attendance client_{runtime_, stalls_, socket_, socket_};
+  Attendance client_{runtime_, stalls_, socket_, socket_, /*id=*/1};
 };
 
 // Bug 29.27.
@@ -47,41 +49,41 @@ TEST_F(Attending, TimeInTheKernelCountsOnceAClientHasEnded) {
   EXPECT_FALSE(client_.CheckPresent());
 }
 
-TEST_F(Attending, OneThatOnlyStoppedSendingKeepsItsPlaceOnceAReplyHasShownThat) {
+TEST_F(Attending, ALateWriteInAPipelineIsLeftToItsPrimaryUnlessAResetHasCome) {
   client_.OnEnd();
-  world_.RunFor(350ms);
-  EXPECT_TRUE(client_.CheckPresent());
-  client_.OnReply();
+  client_.OnAnswered();
   world_.RunFor(3s);
-  EXPECT_FALSE(client_.MayHaveGone());
-}
-
-TEST_F(Attending, NoReplyCountsFromBeforeAStandstillWasFoundEvenInTheSameInstant) {
-  client_.OnEnd();
-  client_.OnReply();
-  client_.OnLostTime();
+  EXPECT_TRUE(client_.CheckPresent());
+  EXPECT_TRUE(client_.late() && client_.dated());
+  socket_.reset = true;
   EXPECT_FALSE(client_.CheckPresent());
 }
 
-TEST_F(Attending, TheEndOfABulkLoadMayFollowAReply) {
-  client_.OnPause(true);
-  world_.RunFor(3s);
+TEST_F(Attending, ButNotOneThatWasSentAfterTheLastReply) {
+  client_.OnAnswered();
+  client_.OnIdle(/*whole=*/true);
   client_.OnInput(runtime_.Now(), /*first=*/true);
-  world_.RunFor(10ms);
-  client_.OnReply();
-  world_.RunFor(10ms);
+  world_.RunFor(500ms);
   socket_.stopped_sending = true;
-  EXPECT_TRUE(client_.CheckPresent());
+  EXPECT_FALSE(client_.CheckPresent());
 }
 
-// Bug 29.23.
-TEST_F(Attending, ButOneThatComesLaterIsAClose) {
-  client_.OnPause(true);
-  world_.RunFor(3s);
-  client_.OnInput(runtime_.Now(), /*first=*/true);
-  client_.OnReply();
-  world_.RunFor(150ms);
-  socket_.stopped_sending = true;
+TEST_F(Attending, NoWriteFollowsOneThatWasDropped) {
+  client_.OnAnswered();
+  std::ignore = client_.Dismiss();
+  EXPECT_FALSE(client_.CheckPresent());
+}
+
+TEST_F(Attending, AStandstillLeavesAWriteLateAndUndated) {
+  client_.OnLostTime();
+  EXPECT_TRUE(client_.late());
+  EXPECT_FALSE(client_.dated());
+}
+
+// Bug 30.20.
+TEST_F(Attending, ACloseByTheHostCountsAtOnce) {
+  client_.OnClosed();
+  EXPECT_TRUE(client_.ended());
   EXPECT_FALSE(client_.CheckPresent());
 }
 

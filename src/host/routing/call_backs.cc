@@ -35,7 +35,7 @@ struct CallBacks::Call {
   bool excused = false;  // By the clocks, no write had been given up by then.
   bool over = false;
   std::vector<std::uint64_t> withdrawn;
-  std::vector<std::uint64_t> on_trust;
+  std::vector<StillWaiting::Ended> ended;
   Signal changed;
 };
 
@@ -76,8 +76,8 @@ class CallBacks::Forwarder {
   }
 
  private:
-  // This finds the ends that a forwarder does not tell of: those that came before the write was
-  // late, or are behind unread input, and all before format 6.
+  // This finds the ends that a forwarder does not tell of: those that are behind unread input,
+  // and some before format 7.
   void Review() {
     for (const auto& [request, write] : writes_) {
       const bool late = write->call_->over && write->late_at_ <= all_.runtime_.Now();
@@ -105,9 +105,10 @@ class CallBacks::Forwarder {
       Result<StillWaiting::Reply> reply = co_await std::move(answer);
       if (reply) {
         call->withdrawn = std::move(reply->withdrawn);
-        call->on_trust = std::move(reply->on_trust);
+        call->ended = std::move(reply->ended);
+        for (const std::uint64_t request : reply->on_trust) call->ended.push_back({request});
         std::ranges::sort(call->withdrawn);
-        std::ranges::sort(call->on_trust);
+        std::ranges::sort(call->ended, {}, &StillWaiting::Ended::request);
         for (const std::uint64_t request : call->withdrawn) OnDeserted(request);
       } else {
         Rare<"host: a forwarder did not answer a call back">();
@@ -177,8 +178,15 @@ CallBacks::Unlogged::~Unlogged() {
 }
 
 bool CallBacks::Unlogged::refused() const {
-  return forwarder_->failed() || std::ranges::binary_search(call_->withdrawn, tag_.request) ||
-         (deserted_ && std::ranges::binary_search(call_->on_trust, tag_.request));
+  return forwarder_->failed() || std::ranges::binary_search(call_->withdrawn, tag_.request);
+}
+
+Look CallBacks::Unlogged::look() const {
+  if (refused()) return {.ended = true, .late = true, .dated = false};
+  const auto found =
+      std::ranges::lower_bound(call_->ended, tag_.request, {}, &StillWaiting::Ended::request);
+  if (found == call_->ended.end() || found->request != tag_.request) return {};
+  return {.ended = true, .late = found->late, .dated = found->dated, .older = found->older};
 }
 
 void CallBacks::OnDeserted(const rpc::Channel& channel, Deserted deserted) {

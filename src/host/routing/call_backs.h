@@ -22,6 +22,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "host/write_order.h"
 #include "replication/context.h"
 #include "rpc/channel.h"
 
@@ -36,24 +37,37 @@ struct WriteTag {
   LogIndex after = std::numeric_limits<LogIndex>::max();
 };
 
+// Never zero.
+inline std::uint64_t NumberRequest(io::Runtime& runtime) { return runtime.random().Next() | 1; }
+
 // From a primary to a forwarder, over the channel that a write came by.
 struct StillWaiting {
   static constexpr rpc::Type kType = 71;
   static constexpr std::size_t kFieldsInV4 = 0;
+  // See Look.
+  struct Ended {
+    std::uint64_t request = 0;
+    bool late = false;
+    bool dated = true;
+    Duration older{};
+  };
   struct Reply {
     static constexpr std::size_t kFieldsInV4 = 0;
     static constexpr std::size_t kFieldsInV5 = 1;
+    static constexpr std::size_t kFieldsInV6 = 2;
 
     // Their clients may have gone. One that this call is the first to name must not be logged.
     std::vector<std::uint64_t> withdrawn;
-    // Of those that it is the first to name. See host/routing/looks.h.
+    // Of those that it is the first to name, the ones whose clients have ended. The second takes
+    // the place of the first from format 7.
     std::vector<std::uint64_t> on_trust;
+    std::vector<Ended> ended;
   };
 
   std::vector<WriteTag> arrived;  // Since the last call. None is logged unless this is answered.
 };
 
-// From a forwarder, from format 6: the client of a write that has arrived may have gone. It comes
+// From a forwarder, from format 6: the client of a write that has arrived has ended. It comes
 // before the answer to any later call.
 struct Deserted {
   static constexpr rpc::Type kType = 113;
@@ -79,7 +93,9 @@ class CallBacks {
 
     // It must not be logged.
     [[nodiscard]] bool refused() const;
-    // Its client may have gone since the first call was answered.
+    // Once the first call is over.
+    [[nodiscard]] Look look() const;
+    // Its client has ended since that was answered.
     [[nodiscard]] bool deserted() const { return deserted_; }
 
    private:

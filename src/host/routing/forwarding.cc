@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rare.h"
+#include "redis/attendance.h"
 
 namespace neap::host {
 namespace {
@@ -16,21 +17,23 @@ constexpr Duration kLongestOpen = replication::kRequestLimit + kLease;
 
 Result<> ForwardFence::Pass() {
   lapsed_ = runtime_.Now() >= Deadline();
-  const bool passed = !stayed() && place().passed();
-  if (!unlogged_ || unlogged_->refused() ||
-      (unlogged_->deserted() && (passed || MustHaveClient()))) {
-    lapsed_ = true;
-  }
+  const bool refused = !unlogged_ || unlogged_->refused();
+  const Verdict verdict = refused ? Verdict::kLog : Judge();
+  lapsed_ = lapsed_ || refused || verdict != Verdict::kLog;
   unlogged_.reset();
-  if (passed && arrival_.StoodStillSince()) {
+  if (verdict == Verdict::kLookAgain) {
     Rare<"host: a forwarded write that was passed starts again">();
-    lapsed_ = true;
-    return Fail(ErrorKind::kUnavailable, "{}", kPassedUnseen);
+    const std::string_view why = place().held() ? kPassedUndeclared : kPassed;
+    return Fail(ErrorKind::kUnavailable, "{}", arrival().StoodStillSince() ? kPassedUnseen : why);
   }
+  if (verdict == Verdict::kDrop) return Fail(ErrorKind::kUnavailable, "{}", kClientEnded);
   if (!lapsed_) return {};
   Rare<"host: a forwarded write came too late">();
   return Fail(ErrorKind::kUnavailable, "the way to its primary is too slow");
 }
+
+// To send a write back is dear, so that is left until it may really be as old as is promised.
+bool ForwardFence::late() const { return place().late(/*by=*/redis::kSpareMargin); }
 
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);

@@ -10,8 +10,7 @@
 #pragma once
 
 #include "host/routing/call_backs.h"
-#include "host/routing/looks.h"
-#include "host/routing/outcomes.h"
+#include "host/routing/fences.h"
 #include "replication/replicas.h"
 
 namespace neap::host {
@@ -25,7 +24,6 @@ class ForwardFence final : public KeepingFence {
       : KeepingFence(replicas, place, result, tag),
         runtime_(replicas.context().runtime),
         sessions_(replicas.sessions()),
-        arrival_(replicas.context()),
         channel_(channel),
         heard_(heard),
         window_(window),
@@ -41,11 +39,15 @@ class ForwardFence final : public KeepingFence {
   [[nodiscard]] bool lapsed() const { return lapsed_; }
 
  private:
+  [[nodiscard]] Look look() const override {
+    return unlogged_ ? unlogged_->look() : place().look();
+  }
+  [[nodiscard]] bool ended() const override { return !unlogged_ || unlogged_->deserted(); }
+  [[nodiscard]] bool late() const override;
   [[nodiscard]] Uptime Deadline() const;
 
   io::Runtime& runtime_;
   const replication::Sessions& sessions_;
-  Arrival arrival_;
   rpc::Channel& channel_;
   Uptime heard_;
   Duration window_;

@@ -71,8 +71,7 @@ Task<> Relay(Signal& from, Signal& to) {
 
 }  // namespace
 
-// Not one that is late already: to be told again would void the replies that have shown it to be
-// there.
+// Not one that is late already, whose next requests would then be late too.
 void NoteStandstill(const replication::Context& context, redis::Caller& caller) {
   const Uptime leapt = LastLeap(context.links);
   if (leapt == Uptime::min()) return;
@@ -92,15 +91,15 @@ Uptime ForwardedSince(replication::Context& context, Uptime heard, Duration bega
 
 Uptime YoungUntil(redis::Caller& caller) { return caller.waiting_since() + redis::kHeldUp; }
 
-bool IsOnTrust(redis::Caller& caller) {
-  return !caller.blocking() && !caller.backlogged() && caller.ended();
+bool IsDated(const replication::Context& context, redis::Caller& caller) {
+  return caller.dated() && caller.waiting_since() >= LastLeap(context.links) + redis::kBacklog;
 }
 
 void AskClocks(replication::Commons& commons) {
   for (const auto& link : ClocksToAsk(commons)) link->Want(commons.last_beat + 1);
 }
 
-Task<> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime limit) {
+Task<bool> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime limit) {
   io::Runtime& runtime = commons.services.runtime;
   const Clocks clocks = ClocksToAsk(commons);
   Signal answered;
@@ -118,28 +117,13 @@ Task<> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime lim
     }
     co_await io::WaitAtMost(runtime, until - runtime.Now(), answered);
   }
+  co_return !commons.links.ExpectsAnotherClock() || Heard(clocks, asked_after);
 }
 
 bool Arrival::StoodStillSince() const {
   const Duration counted = context_.runtime.Now() - at_;
   return context_.runtime.WallTime() - by_wall_ >= counted + redis::kLeastStall ||
          LastLeap(context_.links) > at_;
-}
-
-Result<> LocalFence::Pass() {
-  if (caller_ == nullptr) return {};
-  if (stayed() && caller_->ended()) return Fail(ErrorKind::kUnavailable, "the client has gone");
-  if (!stayed() && place().passed()) {
-    const bool stood_still = arrival_.StoodStillSince();
-    if (stood_still || (!place().late() && caller_->ended())) {
-      Rare<"host: a write that was passed starts again">();
-      // An end that is behind unread input would not show.
-      lapsed_ = !stood_still || !caller_->backlogged();
-      return Fail(ErrorKind::kUnavailable, "{}", kPassedUnseen);
-    }
-  }
-  const bool gone = (on_trust_ || MustHaveClient()) && caller_->MayHaveGone();
-  return gone ? caller_->CheckPresent() : Result<>();
 }
 
 }  // namespace neap::host

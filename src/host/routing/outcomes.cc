@@ -2,6 +2,7 @@
 
 #include "host/routing/looks.h"
 #include "io/patience.h"
+#include "redis/attendance.h"
 #include "replication/timing.h"
 
 namespace neap::host {
@@ -15,29 +16,14 @@ struct WatchWrites {
   std::uint64_t request = 0;
 };
 
-// Never zero.
-std::uint64_t NumberRequest(io::Runtime& runtime) { return runtime.random().Next() | 1; }
-
 }  // namespace
 
-void KeepingFence::OnLogging() {
-  if (tag_.request == 0 && (from_worker() || (work_ != nullptr && work_->may_hold_job()))) {
-    tag_.request = NumberRequest(replicas_.context().runtime);
-  }
-  if (tag_.request == 0) return;
-  replication::Store& store = replicas_.Find(place_.db())->store();
-  tag_.after = store.history().committed();
-  replication::WriteResult result{tag_.request};
-  if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
-    result.reply = Bytes(result_.substr(start_));
-  }
-  store.results().Expect(std::move(result));
-}
-
-OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller)
+OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller,
+                          Uptime waiting_since)
     : finder_(finder),
       channel_(channel),
       caller_(caller),
+      waiting_since_(waiting_since),
       left_(finder.replicas_.context().runtime.Now()),
       tag_{NumberRequest(finder.replicas_.context().runtime)} {
   finder.sent_.emplace(tag_.request, this);
@@ -46,34 +32,52 @@ OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::C
 
 OutcomeFinder::Sent::~Sent() { finder_.sent_.erase(tag_.request); }
 
-bool OutcomeFinder::Sent::OnCalledBack(WriteTag tag) {
-  const Uptime now = finder_.replicas_.context().runtime.Now();
-  tag_ = tag;
-  const bool again =
-      std::exchange(stand_by_until_, now + replication::AtMost(kStandBy)) != Uptime{};
-  if (caller_ == nullptr) return false;
-  NoteStandstill(finder_.replicas_.context(), *caller_);
-  if (again) return caller_->MayHaveGone();
-  if (caller_->blocking() && caller_->ended()) OnClientsEnd();
-  // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
-  const bool gone =
-      !caller_->CheckPresent() || (caller_->backlogged() && now - left_ >= replication::kLease);
-  withdrawn_ = withdrawn_ || gone;
-  return gone;
-}
-
-// A blocked client's try may stay at its primary, so there any end counts.
-void OutcomeFinder::Sent::OnClientsEnd() {
+void OutcomeFinder::Sent::OnCalledBack(WriteTag tag, bool clocks_heard,
+                                       StillWaiting::Reply& reply) {
   replication::Context& context = finder_.replicas_.context();
-  // So that the first call back has no answer to wait for.
-  if (stand_by_until_ == Uptime{}) {
-    if (context.runtime.Now() < YoungUntil(*caller_)) AskClocks(context.commons);
+  const Uptime now = context.runtime.Now();
+  const bool again = called_back();
+  tag_ = tag;
+  stand_by_until_ = now + replication::AtMost(kStandBy);
+  if (caller_ == nullptr) return;
+  NoteStandstill(context, *caller_);
+  if (again) {
+    if (caller_->ended()) reply.withdrawn.push_back(tag.request);
     return;
   }
-  if (context.runtime.format() < Format::kV6) return;
+  const bool judges = context.runtime.format() >= Format::kV7;  // The primary surely can.
+  if (ended_ && !judges && caller_->late()) std::ignore = caller_->Dismiss();
+  // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
+  if (!caller_->CheckPresent() ||
+      (!ended_ && caller_->backlogged() && now - left_ >= replication::kLease)) {
+    withdrawn_ = true;
+    reply.withdrawn.push_back(tag.request);
+  } else if (ended_ && judges) {
+    const bool late = caller_->late();
+    const bool dated = !late || (clocks_heard && IsDated(context, *caller_));
+    reply.ended.push_back({tag.request, late, dated,
+                           std::max(waiting_since_ - caller_->waiting_since(), Duration::zero())});
+  } else if (ended_ && caller_->blocking()) {
+    OnClientsEnd();
+  } else if (ended_ && context.runtime.format() >= Format::kV6) {
+    reply.on_trust.push_back(tag.request);
+  }
+}
+
+// Every end comes here, whichever side has closed.
+void OutcomeFinder::Sent::OnClientsEnd() {
+  replication::Context& context = finder_.replicas_.context();
+  if (!called_back()) {
+    ended_ = true;
+    // So that the first call back has no answer to wait for.
+    if (caller_->CheckPresent()) AskClocks(context.commons);
+    return;
+  }
+  // The primary knows already, and one of version 0.6 would take the news for a second end.
+  if (context.runtime.format() < Format::kV6 || (ended_ && !caller_->blocking())) return;
   NoteStandstill(context, *caller_);
   withdrawn_ = withdrawn_ || caller_->blocking();
-  if (caller_->blocking() || caller_->MayHaveGone()) channel_.Send(Deserted{tag_.request});
+  channel_.Send(Deserted{tag_.request});
 }
 
 void OutcomeFinder::Serve(rpc::Handlers& handlers) {
@@ -92,24 +96,23 @@ Task<Result<StillWaiting::Reply>> OutcomeFinder::Answer(StillWaiting call) {
   StillWaiting::Reply reply;
   // Of the writes that have just arrived, and whose clients have ended.
   Uptime left = Uptime::min();
-  Uptime young_until = Uptime::min();
+  Uptime limit = Uptime::min();
   for (const WriteTag& tag : call.arrived) {
     const auto found = sent_.find(tag.request);
     if (found == sent_.end()) continue;
-    const Sent& sent = *found->second;
-    if (sent.stand_by_until_ != Uptime{} || sent.caller_ == nullptr) continue;
-    if (!sent.caller_->ended()) continue;
-    if (context.runtime.format() >= Format::kV6 && IsOnTrust(*sent.caller_)) {
-      reply.on_trust.push_back(tag.request);
-    }
+    Sent& sent = *found->second;
+    if (sent.called_back() || sent.caller_ == nullptr || !sent.caller_->ended()) continue;
+    sent.ended_ = true;
+    if (!sent.caller_->CheckPresent()) continue;
     left = std::max(left, sent.left_);
-    young_until = std::max(young_until, YoungUntil(*sent.caller_));
+    limit = std::max({limit, YoungUntil(*sent.caller_), sent.left_ + redis::kLeastStall});
   }
-  if (young_until > context.runtime.Now()) co_await AwaitClocks(context.commons, left, young_until);
+  const bool heard = limit > Uptime::min() && co_await AwaitClocks(context.commons, left, limit);
 
   for (const WriteTag& tag : call.arrived) {
-    const auto sent = sent_.find(tag.request);
-    if (sent == sent_.end() || sent->second->OnCalledBack(tag)) {
+    if (const auto sent = sent_.find(tag.request); sent != sent_.end()) {
+      sent->second->OnCalledBack(tag, heard, reply);
+    } else {
       reply.withdrawn.push_back(tag.request);
     }
   }

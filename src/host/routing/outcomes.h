@@ -13,7 +13,6 @@
 #include <cstdint>
 
 #include "host/routing/call_backs.h"
-#include "host/write_order.h"
 #include "redis/backend.h"
 #include "replication/replicas.h"
 
@@ -34,55 +33,13 @@ struct FindOutcome {
   WriteTag tag;
 };
 
-// On a primary: keeps a write in order, and has it logged with its result, as that is by then.
-class KeepingFence : public engine::Fence {
- public:
-  // Without a tag it is kept only if it is a worker's, since all would cost too much.
-  KeepingFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
-               WriteTag tag = {})
-      : replicas_(replicas), place_(place), result_(result), tag_(tag) {}
-  KeepingFence(const KeepingFence&) = delete;
-  KeepingFence& operator=(const KeepingFence&) = delete;
-  virtual ~KeepingFence() = default;
-
-  // Before each run of the write, which then appends its result.
-  void OnRun(engine::Transaction& transaction) {
-    work_ = transaction.queue_work();
-    start_ = result_.size();
-  }
-  [[nodiscard]] Signal* Obstacle() override { return place_.Obstacle(); }
-  void OnLogging() override;
-  void OnOrdered() override { place_.OnOrdered(); }
-  void OnStay(Instant since) override { stayed_ = since; }
-  [[nodiscard]] const std::optional<Instant>& stayed() const { return stayed_; }
-  [[nodiscard]] const WriteTag& tag() const { return tag_; }
-
- protected:
-  [[nodiscard]] const WriteOrder::Place& place() const { return place_; }
-  // It has waited, and would do harm if its client has gone meanwhile.
-  [[nodiscard]] bool MustHaveClient() const {
-    return stayed_ || ((work_->needs_client || place_.passed()) && place_.late());
-  }
-
- private:
-  [[nodiscard]] virtual bool from_worker() const { return false; }
-
-  replication::Replicas& replicas_;
-  WriteOrder::Place& place_;
-  const std::string& result_;
-  std::optional<Instant> stayed_;
-  WriteTag tag_;
-  std::size_t start_ = 0;
-  const engine::QueueWork* work_ = nullptr;
-};
-
 class OutcomeFinder {
  public:
   // A write that this host forwards, for as long as it waits for the outcome.
   class Sent final : redis::EndWatcher {
    public:
-    // `caller` may be null.
-    Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller);
+    // `caller` may be null. The primary is told that it has waited since then.
+    Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller, Uptime waiting_since);
     Sent(const Sent&) = delete;
     Sent& operator=(const Sent&) = delete;
     ~Sent();
@@ -96,16 +53,19 @@ class OutcomeFinder {
    private:
     friend class OutcomeFinder;
 
-    // Returns whether its client may have gone.
-    [[nodiscard]] bool OnCalledBack(WriteTag tag);
+    [[nodiscard]] bool called_back() const { return stand_by_until_ != Uptime{}; }
+    // Adds what the primary must know of its client. `clocks_heard` is AwaitClocks's answer.
+    void OnCalledBack(WriteTag tag, bool clocks_heard, StillWaiting::Reply& reply);
     void OnClientsEnd() override;
 
     OutcomeFinder& finder_;
     rpc::Channel& channel_;
     redis::Caller* caller_;
+    Uptime waiting_since_;
     Uptime left_;
     WriteTag tag_;
     Uptime stand_by_until_{};
+    bool ended_ = false;  // Its client, before the first call back was answered.
     bool withdrawn_ = false;
   };
 

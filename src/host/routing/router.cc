@@ -92,6 +92,10 @@ Uptime WaitingSince(const redis::Batch& batch, redis::Caller* caller, Uptime sta
   return batch.writes && caller != nullptr ? caller->waiting_since() : started;
 }
 
+bool WasPassed(std::string_view obstacle) {
+  return obstacle == kPassed || obstacle == kPassedUndeclared || obstacle == kPassedUnseen;
+}
+
 // Over half, so that two requests which have shared the loop are both told to try again.
 constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
 
@@ -273,8 +277,12 @@ Task<Result<Router::Forwarded>> Router::Answer(rpc::Channel& channel, Forward fo
   std::optional<ForwardFence> fence;
   if (forward.batch.writes && forward.heard) {
     const LogIndex committed = replicas_.Find(forward.id)->store().history().committed();
-    place.emplace(write_order_, forward.id, forward.batch,
-                  ForwardedSince(context_, *forward.heard, forward.began));
+    const Uptime sent_after = *forward.heard - replication::AtMost(std::max(-forward.began, 0us));
+    place.emplace(
+        write_order_, forward.id, forward.batch,
+        WriteOrder::Client{forward.client, ForwardedSince(context_, *forward.heard, forward.began),
+                           sent_after},
+        forward.holds_every_key ? WriteOrder::Hold::kEveryKey : WriteOrder::Hold::kOnceLate);
     fence.emplace(replicas_, call_backs_, *place, channel, *forward.heard,
                   forward.window.value_or(replication::kLease),
                   WriteTag{forward.request, committed}, out);
@@ -411,13 +419,14 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
   const Uptime started = context_.runtime.Now();
   io::Patience patience(context_.runtime, 1ms, 50ms);
   std::string obstacle;
-  bool redirected = false;
+  Try which = Try::kFirst;
   for (std::size_t misses = 0;;) {
     const replication::Replica* const replica = replicas_.Find(id);
     if (replica != nullptr) route->Learn(replica->record());
     if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (caller != nullptr &&
-        (batch.writes || (redirected && context_.runtime.Now() - started >= kRequestLimit))) {
+        (batch.writes ||
+         (which != Try::kFirst && context_.runtime.Now() - started >= kRequestLimit))) {
       NoteStandstill(context_, *caller);
       NEAP_CO_TRY(caller->CheckPresent());
     }
@@ -426,7 +435,7 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
     const NodeName host = WhomToTry(route->record, replica, misses);
     Attempt attempt = co_await (replicas_.IsHere(host, id)
                                     ? RunHere(way, batch, out, started, caller)
-                                    : RunAt(host, way, batch, out, !redirected, started, caller));
+                                    : RunAt(host, way, batch, out, which, started, caller));
     // One try may take all of the time, as at a primary whose followers have erased the database.
     if (!attempt && attempt.error().kind == ErrorKind::kUnavailable &&
         LackedPrimary(attempt.error(), context_.runtime.Now() - started)) {
@@ -438,7 +447,10 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
     NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
-    redirected = true;
+    which = std::max(which,
+                     redirect->obstacle == kPassedUndeclared ? Try::kHoldingEveryKey : Try::kLater);
+    // That came from the primary, so there is none to look for.
+    if (WasPassed(redirect->obstacle) && context_.runtime.Now() - started < kRequestLimit) continue;
 
     // A replica's own account says more than that a host cannot be reached.
     if (!redirect->obstacle.empty() && (!redirect->record.empty() || obstacle.empty())) {
@@ -500,14 +512,18 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     tenancy::Tab tab(way.share);
     // One whose client has ended holds its keys as a late one does, since it may turn out to be.
     const bool ended = batch.writes && caller != nullptr && caller->ended();
+    const Uptime since = WaitingSince(batch, caller, started);
     WriteOrder::Place place(write_order_, id, batch,
-                            WaitingSince(batch, caller, started) - (ended ? redis::kHeldUp : 0us));
+                            {caller != nullptr ? caller->id() : 0, since, since},
+                            ended ? WriteOrder::Hold::kAtOnce : WriteOrder::Hold::kOnceLate);
     LocalFence fence(replicas_, place, out, caller);
     if (ended) {
-      co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
+      // A late one is judged by this host's own order of events, which no standstill changes.
+      if (!caller->late())
+        co_await AwaitClocks(context_.commons, context_.runtime.Now(), YoungUntil(*caller));
       NoteStandstill(context_, *caller);
       NEAP_CO_TRY(caller->CheckPresent());
-      fence.set_on_trust(IsOnTrust(*caller));
+      fence.set_look({.ended = true, .late = caller->late(), .dated = caller->dated()});
     }
     const std::uint64_t epoch = way.route->record.config.epoch;
     Attempt attempt = co_await RunHere(id, batch, out, tab, &fence, nullptr, /*forwarded=*/false);
@@ -580,11 +596,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     const auto slot_counts = slot_samples_.Find(id);
     const auto body = [&](engine::Transaction& transaction) {
       out.resize(start);
-      if (fence != nullptr) fence->OnRun(transaction);
-      return redis::Execute(batch, transaction, out,
-                            {&sandboxes_, id, &culprit,
-                             /*importing=*/primary->KeepsExpired(), &cursors_, whole,
-                             slot_counts.get(), fence != nullptr ? fence->stayed() : std::nullopt});
+      redis::UsedKeys* const used = fence != nullptr ? fence->OnRun(transaction) : nullptr;
+      return redis::Execute(
+          batch, transaction, out,
+          {&sandboxes_, id, &culprit,
+           /*importing=*/primary->KeepsExpired(), &cursors_, whole, slot_counts.get(),
+           fence != nullptr ? fence->stayed() : std::nullopt, used});
     };
     const engine::Intent intent{.writes = batch.writes,
                                 .grows = batch.grows,
@@ -625,11 +642,11 @@ Router::Attempt Router::TurnAway(DbId id) {
 }
 
 Task<Router::Attempt> Router::RunAt(NodeName host, const Way& way, const redis::Batch& batch,
-                                    std::string& out, bool first_try, Uptime started,
+                                    std::string& out, Try which, Uptime started,
                                     redis::Caller* caller) {
   Attempt attempt;
   if (Result<> sent =
-          co_await SendTo(std::move(host), way, batch, out, first_try, started, caller, *attempt);
+          co_await SendTo(std::move(host), way, batch, out, which, started, caller, *attempt);
       !sent) {
     attempt = Failure(std::move(sent.error()));
   }
@@ -638,8 +655,8 @@ Task<Router::Attempt> Router::RunAt(NodeName host, const Way& way, const redis::
 
 // It returns no Attempt, since each way out would add one to the memory of every request in flight.
 Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch& batch,
-                              std::string& out, bool first_try, Uptime started,
-                              redis::Caller* caller, std::optional<Redirect>& redirect) {
+                              std::string& out, Try which, Uptime started, redis::Caller* caller,
+                              std::optional<Redirect>& redirect) {
   std::optional<tenancy::Window::Place> place;
   if (const std::size_t bytes = batch.commands.size() + batch.room_bytes;
       bytes > kLargeBatchBytes) {
@@ -659,8 +676,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   if (link->channel() != nullptr &&
       (guessed || (link->condition(0).leaving && (batch.writes || redis::HasScript(batch))))) {
     std::string nothing;
-    NEAP_CO_TRY(co_await SendTo(host, way, EmptyRead(batch.login), nothing, first_try, started,
-                                nullptr, redirect));
+    NEAP_CO_TRY(co_await SendTo(host, way, EmptyRead(batch.login), nothing, which, started, nullptr,
+                                redirect));
     if (redirect) co_return {};
   }
   if (link->channel() == nullptr || link->channel()->closed()) co_return unreachable();
@@ -671,17 +688,19 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   const Uptime last_pong = link->last_pong();
   // A try that stays at its primary would lose its place in line if it had to be sent again.
   const Duration stay = caller != nullptr && caller->blocking() ? engine::kLongestStay : 0us;
-  const Duration window =
-      std::min(ChooseWindow(*link, sent, first_try && !place) + stay, replication::kLease);
+  const Duration window = std::min(ChooseWindow(*link, sent, which == Try::kFirst && !place) + stay,
+                                   replication::kLease);
   if (batch.writes) link->Renew(sent);
   std::optional<OutcomeFinder::Sent> write;
+  const Uptime since = WaitingSince(batch, caller, started);
   const std::uint64_t request =
-      batch.writes ? write.emplace(outcomes_, *channel, caller).tag().request : 0;
+      batch.writes ? write.emplace(outcomes_, *channel, caller, since).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
-  Task<Result<Forwarded>> call =
-      channel->Call(Forward{way.route->record.id, batch, link->answered(), window, request,
-                            batch.writes ? WaitingSince(batch, caller, started) - last_pong : 0us},
-                    kForwardLimit);
+  Task<Result<Forwarded>> call = channel->Call(
+      Forward{way.route->record.id, batch, link->answered(), window, request,
+              batch.writes ? since - last_pong : 0us,
+              batch.writes && caller != nullptr ? caller->id() : 0, which == Try::kHoldingEveryKey},
+      kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
   const auto deposed = [&]() -> Task<bool> {
@@ -728,9 +747,12 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   }
   if (!reply) co_return Failure(std::move(reply.error()));
   if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
-  if (reply->redirect && reply->redirect->obstacle == kPassedUnseen && caller != nullptr &&
-      caller->backlogged()) {
-    co_return Stalled(host);
+  if (reply->redirect && caller != nullptr) {
+    const std::string& obstacle = reply->redirect->obstacle;
+    if (obstacle == kClientEnded) co_return caller->Dismiss();
+    // An end that is behind unread input would not show.
+    if (WasPassed(obstacle) && caller->backlogged() && !caller->ended())
+      co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
   }
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);

@@ -15,6 +15,7 @@
 #include "host/routing/call_backs.h"
 #include "host/routing/client_lists.h"
 #include "host/routing/cursor_search.h"
+#include "host/routing/fences.h"
 #include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
 #include "host/routing/partition_routes.h"
@@ -84,6 +85,7 @@ class Router final : public redis::Backend {
     static constexpr bool kAdvisory = true;
     static constexpr bool kMayBeOvertaken = true;
     static constexpr std::size_t kFieldsInV4 = 4;
+    static constexpr std::size_t kFieldsInV6 = 6;
     using Reply = Forwarded;
     // A read is sent again instead.
     [[nodiscard]] bool lasting() const { return batch.writes && heard; }
@@ -94,7 +96,11 @@ class Router final : public redis::Backend {
     std::optional<Duration> window;
     std::uint64_t request = 0;  // See WriteTag.
     Duration began{};           // How long after `heard` its client began to wait, at the least.
+    std::uint64_t client = 0;   // See redis::Caller.
+    bool holds_every_key = false;
   };
+  // The last follows kPassedUndeclared.
+  enum class Try : std::uint8_t { kFirst, kLater, kHoldingEveryKey };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
@@ -113,9 +119,9 @@ class Router final : public redis::Backend {
                         KeepingFence* fence, const CallBacks::Unlogged* unlogged, bool forwarded);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Way& way, const redis::Batch& batch, std::string& out,
-                      bool first_try, Uptime started, redis::Caller* caller);
+                      Try which, Uptime started, redis::Caller* caller);
   Task<Result<>> SendTo(NodeName host, const Way& way, const redis::Batch& batch, std::string& out,
-                        bool first_try, Uptime started, redis::Caller* caller,
+                        Try which, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
   Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline, Attempt& attempt,

@@ -76,6 +76,7 @@ Task<Result<>> Dispatch(Job& job, Call& call) {
                             ? RunInSlot(*command, call, Within::kScript)
                             : command->run(call)));
   NoteQueueWork(call, *signature);
+  NoteUsedKeys(call, *signature);
   co_return {};
 }
 
@@ -103,6 +104,7 @@ Task<Result<>> Job::RunCommand() {
   Call inner{.transaction = call.transaction,
              .reply = Writer(answer, protocol),
              .family = family,
+             .venue = {.used = call.venue.used},
              .header = call.header,
              .reply_limit = kMaxMessageBytes,
              .in_script = true};

@@ -223,7 +223,9 @@ bool Network::Socket::hung_up() const {
 
 void Network::Socket::Send(Bytes bytes, std::string why_closed) {
   if (peer_->closed_) {
-    unwanted_bytes_ += bytes.size();
+    const Closed closed = peer_->home_.conditions_.closed;
+    if (closed != Closed::kTakes) unwanted_bytes_ += bytes.size();
+    if (closed != Closed::kResets) return;
     // A machine that has rebooted knows nothing of the connection, and says so.
     const bool heard = home_.Reaches(peer_->home_) && peer_->home_.Reaches(home_);
     if (heard && inbound_.empty()) return Break(Lag(), "Connection reset by peer");

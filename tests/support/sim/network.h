@@ -31,6 +31,13 @@ struct Fabric {
 // One machine's side of the network.
 class Network final : public io::Network {
  public:
+  // What becomes of bytes for a connection that this machine has closed.
+  enum class Closed : std::uint8_t {
+    kResets,
+    kTakes,     // As behind a load balancer, or if it has only stopped sending.
+    kIsSilent,  // As if it had since been switched off.
+  };
+
   // For what this machine sends. May be changed at any time.
   struct Conditions {
     Latency latency{50us, 250us};
@@ -40,6 +47,7 @@ class Network final : public io::Network {
     double inbound_loss_chance = 0;  // Likewise for what is sent to it.
     double narrow_bytes_per_s = 0;   // If set, the most that each connection carries, either way.
     Duration handshake_cost{};       // Of this machine's loop, for each connection with a member.
+    Closed closed = Closed::kResets;
   };
 
   // Bytes in flight beyond this count as unsent.
