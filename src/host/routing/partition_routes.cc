@@ -1,6 +1,7 @@
 #include "host/routing/partition_routes.h"
 
 #include "catalog/partitions.h"
+#include "catalog/replacing.h"
 
 namespace neap::host {
 namespace {
@@ -9,6 +10,17 @@ namespace {
 constexpr Duration kCheckPause = 100ms;
 
 }  // namespace
+
+Task<Result<std::shared_ptr<Route>>> FindPartition(Locator& locator, std::string name, DbId id) {
+  Result<std::shared_ptr<Route>> found = co_await locator.FindRecent(name);
+  // What this host remembers may be of an earlier database with the same name.
+  for (const Effort effort : {Effort::kUsual, Effort::kNamesake}) {
+    if (found ? (*found)->record.id == id : found.error().kind != ErrorKind::kNotFound) break;
+    found = co_await locator.Find(name, effort);
+  }
+  if (!found || (*found)->record.id == id) co_return found;
+  co_return Fail(ErrorKind::kNotFound, "{} is another database now", name);
+}
 
 const std::shared_ptr<const redis::SlotMap>& PartitionRoutes::map() {
   const catalog::Database& record = first_->record;
@@ -40,13 +52,7 @@ Task<Result<std::shared_ptr<Route>>> PartitionRoutes::Find(redis::PartitionIndex
   if (!known.route && known.failed_at < came) {
     const std::string name = catalog::PartitionName(first_->record.name, partition);
     const DbId id = catalog::PartitionId(first_->record.id, partition);
-    Result<std::shared_ptr<Route>> found = co_await locator_.FindRecent(name);
-    // What this host remembers may be of an earlier database with the same name.
-    for (const Effort effort : {Effort::kUsual, Effort::kNamesake}) {
-      if (found ? (*found)->record.id == id : found.error().kind != ErrorKind::kNotFound) break;
-      found = co_await locator_.Find(name, effort);
-    }
-    if (found && (*found)->record.id == id) {
+    if (const Result<std::shared_ptr<Route>> found = co_await FindPartition(locator_, name, id)) {
       known.route = *found;
     } else {
       known.failed_at = context_.runtime.Now();
@@ -68,6 +74,7 @@ Task<Result<redis::Leader>> PartitionRoutes::FindLeader(redis::PartitionIndex pa
   co_await CheckPrimary(known, route);
   if (const replication::Replica* const own = replicas_.Find(route->record.id))
     route->Learn(own->record());
+  if (WasReplaced(route->record)) first_->shut = true;
   if (route->record.dropped) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
   const catalog::Node* node = context_.directory.Find(route->record.config.primary);
   const catalog::Node* const self = context_.directory.Find(context_.self);
