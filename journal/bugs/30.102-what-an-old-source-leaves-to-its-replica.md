@@ -25,3 +25,9 @@ The import now stops there and says so. Copying those versions' rules was not tr
 The duration counted from the database's time, which is the slower clock. It now counts from `LifeStart`, as a tenant's does, and the import waits while that is refused.
 
 **Test.** `LiveImport.NorDoTheyEndEarlyBesideAClockThatIsBehind`.
+
+## 31.143: a change of primary forgot the times
+
+The same test moved an import that lagged by 15 s, and a key ended that much late. Every replica now asks an old source, for three times the `INFO`s. A host that gets the database later still can't know what came before.
+
+**Test.** `LiveImport.TheyDoSoThroughAFailoverWhileTheImportLags`.

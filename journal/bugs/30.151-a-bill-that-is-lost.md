@@ -22,3 +22,13 @@ In none could the command tell that a sheet was missing.
 **Cost.** A write to etcd for each host, after each start and then hourly. A drain takes about 0.1 s more, or 3 s beside a silent keeper.
 
 **Tests.** `Usage.HasLeftAHostOnceThatIsRemoved`, `AnEmptyDiskFetchesItsSheetsAtOnce`, `AHostThatStaysAwayIsReplaced`, `ABillThatLacksASheetFails`, and `SheetRing.SpreadsCopiesOverZonesAndThenMachines`.
+
+## What that left
+
+**Found by** a test of this fix by a model that had not written it.
+
+| id | how it showed | fix | test |
+| --- | --- | --- | --- |
+| 31.146 | `host remove` did not wait for a host of 0.6, so an upgrade by swapping hosts lost half of a bill. | The command copies such a host's sheets itself. | `Usage.IsCopiedFromAHostThatCannotHandItOver` |
+| 31.144 | With all three keepers lost, a former keeper's old version passed the check. | The catalog is told of the first version after a change of keepers. | `AFormerKeepersOldVersionDoesNotPassForTheWhole` |
+| 31.145 | Nothing read a finished sheet, so flipped bits piled up. Then even `--accept-loss` failed. | Each comparison reads eight sheets, and that flag covers damage. | `ADamagedCopyIsMendedThoughNobodyAsksForTheBill` |

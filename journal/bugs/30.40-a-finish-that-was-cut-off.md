@@ -25,3 +25,9 @@ It first raises the record's version, and the command swaps only the version tha
 Every error from the swap on now says that the import may have ended, and the repeat says what it may lack. The repeat still exits 0: it must be safe to run again, and it can't ask the source, whose credentials went with the import.
 
 **Test.** `LiveImport.AFinishThatFailsSaysSoIfItMayHaveEndedTheImport`.
+
+## 31.141: etcd dies between the seal and the swap
+
+The same test found it. A seal closed the link to the source, and lifting it needs etcd, so a long outage outlasted the backlog. The primary now stays connected while it is sealed.
+
+**Test.** `LiveImport.ASealThatCannotBeLiftedYetKeepsTheLinkToTheSource`.

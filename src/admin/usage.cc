@@ -42,7 +42,8 @@ std::string NameOf(host::Day day) {
   return "some of the usage of the day from " + FormatTime(Instant{} + std::chrono::days(day));
 }
 
-// `silent` has the hosts that have already kept it waiting, which it tries last.
+// `silent` has the hosts that have already kept it waiting, which it tries last. It fails with
+// kNotFound if no copy is both sound and the latest.
 Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
                                      std::set<NodeName>& silent) {
   const SheetId latest = copies.begin()->first;
@@ -50,13 +51,16 @@ Task<Result<host::Sheet>> ReadLatest(Cluster& cluster, const Copies& copies,
   for (const auto& [id, host] : copies)
     hosts.insert(silent.contains(host) ? hosts.end() : hosts.begin(), host);
   std::string reason;
+  bool all_damaged = true;
   // One that listed an earlier version may have been sent the latest since.
   for (const NodeName& host : hosts) {
     Result<host::Sheet> sheet = co_await cluster.Call(host, host::ReadSheet{latest}, kSheetCall);
     if (sheet && sheet->id >= latest) co_return sheet;
     if (!sheet) reason = sheet.error().message;
+    if (!sheet && sheet.error().kind != ErrorKind::kDamaged) all_damaged = false;
     if (!sheet && sheet.error().kind == ErrorKind::kUnknown) silent.insert(host);
   }
+  if (all_damaged) co_return Fail(ErrorKind::kNotFound, "no copy is sound");
   co_return NotYet("{} can't be read: {}", NameOf(latest.day), reason);
 }
 
@@ -90,6 +94,19 @@ Task<Result<std::optional<DbId>>> ReadLineage(Cluster& cluster, DbId copy) {
   if (silent >= std::min(host::kSheetCopies, hosts.size()))
     co_return NotYet("{} hosts do not answer", silent);
   co_return std::nullopt;
+}
+
+// For a host of version 0.6, which can't hand them over.
+Task<Result<>> CopySheetsFrom(Cluster& cluster, NodeName host) {
+  const auto ids = co_await cluster.Call(host, host::ListSheets{true}, kSheetCall);
+  // What lies in a folder that has failed is away, like a host that is down.
+  if (!ids && ids.error().kind == ErrorKind::kSystem) co_return {};
+  NEAP_CO_TRY(ids);
+  co_return co_await ForEach(ids->size(), kSheetsAtOnce, [&](std::size_t i) -> Task<Result<>> {
+    Result<host::Sheet> sheet = co_await cluster.Call(host, host::ReadSheet{(*ids)[i]}, kSheetCall);
+    if (sheet) co_return co_await StoreSheet(cluster, *std::move(sheet));
+    co_return sheet.error().kind == ErrorKind::kDamaged ? Result<>() : Failure(sheet.error());
+  });
 }
 
 }  // namespace
@@ -189,8 +206,12 @@ Task<Result<DbId>> TenantId(Cluster& cluster, catalog::Database record) {
 }
 
 Task<Result<>> CheckUsageHasLeft(Cluster& cluster, NodeName host, std::string version) {
-  if (NewestFormatOf(version).value_or(kNewestFormat) < Format::kV7) co_return {};
-  const Result<rpc::Done> done = co_await cluster.Call(host, host::HandOverSheets{}, kHandOverCall);
+  if (cluster.runtime().format() < Format::kV6) co_return {};
+  const Result<> done =
+      NewestFormatOf(version) == Format::kV6
+          ? co_await CopySheetsFrom(cluster, host)
+          : (co_await cluster.Call(host, host::HandOverSheets{}, kHandOverCall)).map([](rpc::Done) {
+            });
   if (done) co_return {};
   co_return NotYet("usage has yet to leave {}: {}", host, done.error().message);
 }
@@ -224,18 +245,20 @@ Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day e
   };
   if (usage.missing_hosts.size() >= std::min(host::kSheetCopies, hosts.size()))
     co_return maybe_elsewhere("some usage");
+  const auto lose = [&](host::Day day) -> Result<> {
+    if (!usage.missing_hosts.empty()) return maybe_elsewhere(NameOf(day));
+    if (!accept_loss) {
+      return Fail(ErrorKind::kNotFound,
+                  "{} is lost: no host has a sound copy. Add --accept-loss for what is left",
+                  NameOf(day));
+    }
+    if (day != host::kLineageDay) usage.lost_days.insert(day);
+    return {};
+  };
   for (const SheetId id : index.value_or(std::vector<SheetId>())) {
     const auto found = sheets.find(id.Unversioned());
-    if (!wanted(id) || (found != sheets.end() && found->second.begin()->first >= id)) continue;
-    if (!usage.missing_hosts.empty()) co_return maybe_elsewhere(NameOf(id.day));
-    if (!accept_loss) {
-      co_return Fail(ErrorKind::kNotFound,
-                     "{} is lost: no host has it. Add --accept-loss for what is left",
-                     NameOf(id.day));
-    }
-    if (id.day != host::kLineageDay &&
-        (usage.lost_days.empty() || usage.lost_days.back() != id.day))
-      usage.lost_days.push_back(id.day);
+    if (wanted(id) && (found == sheets.end() || found->second.begin()->first < id))
+      NEAP_CO_TRY(lose(id.day));
   }
 
   std::map<DbId, host::UsageRow> sums;
@@ -243,7 +266,10 @@ Task<Result<FleetUsage>> SumUsage(Cluster& cluster, host::Day first, host::Day e
   std::set<NodeName> silent;
   auto next = sheets.begin();
   NEAP_CO_TRY(co_await ForEach(sheets.size(), kSheetsAtOnce, [&](std::size_t) -> Task<Result<>> {
-    NEAP_CO_LET(const host::Sheet sheet, co_await ReadLatest(cluster, (next++)->second, silent));
+    const auto& [id, copies] = *next++;
+    Result<host::Sheet> read = co_await ReadLatest(cluster, copies, silent);
+    if (!read && read.error().kind == ErrorKind::kNotFound) co_return lose(id.day);
+    NEAP_CO_LET(const host::Sheet sheet, std::move(read));
     for (Decoder decoder(sheet.rows); !decoder.rest().empty();) {
       const auto row = decoder.Take<host::UsageRow>();
       if (decoder.failed())

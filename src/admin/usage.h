@@ -25,8 +25,8 @@ Task<Result<Top>> WatchTop(Cluster& cluster, Duration time, std::uint32_t most_d
 struct FleetUsage {
   std::vector<host::UsageRow> rows;  // By name. Dropped databases have theirs too.
   std::vector<NodeName> missing_hosts;
-  bool checked = false;              // Against the catalog's index of sheets.
-  std::vector<host::Day> lost_days;  // Those of which a part was left out, by accepting a loss.
+  bool checked = false;           // Against the catalog's index of sheets.
+  std::set<host::Day> lost_days;  // Those of which a part was left out, by accepting a loss.
 };
 
 // Gives it to three hosts, or to all that answer. They pass it on to those that should keep it.

@@ -7,7 +7,6 @@
 #include "base/rare.h"
 #include "feed/backlog.h"
 #include "feed/source_link.h"
-#include "feed/source_times.h"
 #include "replication/hopeless.h"
 #include "transfer/family_names.h"
 
@@ -32,6 +31,7 @@ Importer::Importer(replication::Replicas& replicas, tenancy::Shares& shares, DbI
       shares_(shares),
       id_(id),
       relay_due_(context_.runtime.Now() + kRelayPatience) {
+  times_ = std::make_unique<SourceTimes>(context_.runtime, context_.network, wish()->source);
   scope_.Spawn(Run());
   scope_.Spawn(PublishTrouble());
 }
@@ -86,8 +86,8 @@ Task<Result<Position>> Importer::Transact(Step step) {
   if (!served) {
     const Error error = replication::FinalIfHopeless(served.error(), tab);
     if (error.kind == served.error().kind) co_return Failure(error);
-    if (state.position.offset > before.offset) {
-      cut_at_ = state.position.offset;
+    if (state.last_begun > before.offset) {
+      cut_at_ = state.last_begun;
       co_return Failure(served.error());
     }
     Stop(fmt::format("the source ran a command that is past a limit here: {}", error.message));
@@ -195,9 +195,13 @@ Task<Result<>> Importer::Follow() {
 Task<Result<>> Importer::Pump(SourceLink& link, Position from, bool before_redis_7) {
   link.KeepAlive();
   trouble_.emplace();
-  std::optional<SourceTimes> times;
-  if (before_redis_7 && active()) times.emplace(context_.runtime, context_.network, wish()->source);
-  for (Backlog backlog(from.offset); active() && !sealed_since_;) {
+  for (Backlog backlog(from.offset); active();) {
+    // It stays connected, since the source holds far more for such a replica.
+    if (sealed_since_) {
+      std::ignore = co_await Reopen();
+      co_await io::Sleep(context_.runtime, kLookPause);
+      continue;
+    }
     const Result<std::string_view> whole = backlog.Whole();
     if (!whole) {
       Stop(whole.error().message);
@@ -206,7 +210,7 @@ Task<Result<>> Importer::Pump(SourceLink& link, Position from, bool before_redis
       backlog.Append(more);
     } else {
       Piece piece{from.history, backlog.offset(), Bytes(nullptr, *whole), before_redis_7};
-      if (times) piece.ages = times->AgesOf(piece.offset, whole->size());
+      piece.ages = times_->AgesOf(piece.offset, whole->size());
       const Result<Position> reached = co_await Apply(std::move(piece));
       trouble_ = reached ? "" : reached.error().message;
       // The source holds far more for a replica that stays connected than for one that comes back.

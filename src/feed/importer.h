@@ -2,6 +2,7 @@
 #pragma once
 
 #include "feed/replay.h"
+#include "feed/source_times.h"
 #include "replication/replicas.h"
 #include "tenancy/shares.h"
 
@@ -50,6 +51,7 @@ class Importer {
   std::optional<std::string> stop_;
   std::optional<Uptime> sealed_since_;
   bool reopening_ = false;
+  std::unique_ptr<SourceTimes> times_;  // Followers keep them too, since any may come to lead.
   // A command there was too much for a transaction that had others. Those go first, by themselves.
   std::optional<std::uint64_t> cut_at_;
   Scope scope_;

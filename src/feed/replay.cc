@@ -128,6 +128,7 @@ class Player {
     while (!rest.empty()) {
       const std::size_t size_before = rest.size();
       const std::size_t written_before = transaction.written_bytes();
+      state_.last_begun = state_.position.offset;
       selected_ = state_.position.selected;
       changes_ = 0;
       NEAP_CO_TRY(co_await PlayCommandOrBlock(rest));

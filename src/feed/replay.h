@@ -8,6 +8,7 @@ namespace neap::feed {
 
 struct Replayed {
   Position position;
+  std::uint64_t last_begun = 0;  // The offset of the last command or block that was tried.
   // Why the next command can never be applied. It names no key and no value.
   std::string obstacle;
   // The next command needs this many column families, which is more than there are.

@@ -7,6 +7,9 @@ namespace {
 
 // A key may outlive its end by this much.
 constexpr Duration kAskPause = 200ms;
+constexpr Duration kRetryPause = 1s;
+// Over a day's, in 8 MiB.
+constexpr std::size_t kMostSamples = std::size_t{1} << 19;
 
 }  // namespace
 
@@ -26,14 +29,16 @@ std::vector<Age> SourceTimes::AgesOf(std::uint64_t offset, std::size_t size_byte
 }
 
 Task<> SourceTimes::Run() {
-  for (;; co_await io::Sleep(runtime_, kAskPause)) std::ignore = co_await AskUntilFailure();
+  while (!co_await AskWhileOld()) co_await io::Sleep(runtime_, kRetryPause);
 }
 
-Task<Result<>> SourceTimes::AskUntilFailure() {
+Task<Result<>> SourceTimes::AskWhileOld() {
   SourceLink link(runtime_, network_, server_);
   NEAP_CO_TRY(co_await link.LogIn());
   for (;; co_await io::Sleep(runtime_, kAskPause)) {
     NEAP_CO_LET(const SourceInfo info, co_await link.Describe());
+    if (!info.before_redis_7) co_return {};
+    if (samples_.size() == kMostSamples) samples_.pop_front();
     if (samples_.empty() || info.offset > samples_.back().offset)
       samples_.push_back({info.offset, runtime_.Now()});
   }

@@ -29,7 +29,8 @@ class SourceTimes {
   };
 
   Task<> Run();
-  Task<Result<>> AskUntilFailure();
+  // It succeeds if the source turns out to need none of this.
+  Task<Result<>> AskWhileOld();
 
   io::Runtime& runtime_;
   io::Network& network_;

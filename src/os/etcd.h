@@ -84,6 +84,7 @@ class Etcd final : public io::Consensus {
   Task<Result<Json>> Submit(Queue& queue, Operation operation);
   Task<> SendWhileWaiting(Queue& queue);
   std::vector<Operation> TakeBatch(Queue& queue);
+  Task<> StoreCommit();
   Task<Result<>> CheckMajority(EtcdRoster after);
   Task<Result<>> Remove(EtcdRoster roster, std::uint64_t id);
 

@@ -112,6 +112,7 @@ Task<Result<>> Etcd::AdmitMember(Address peer) {
   if (roster.members.size() > 2) NEAP_CO_TRY(co_await CheckMajority(roster));
   const Json request = {{"peerURLs", Json::array({"https://" + peer})}};
   NEAP_CO_TRY(co_await gateway_.Write("/v3/cluster/member/add", request));
+  if (roster.members.size() > 2) co_await StoreCommit();
   co_return {};
 }
 
@@ -120,8 +121,13 @@ Task<Result<>> Etcd::Remove(EtcdRoster roster, std::uint64_t id) {
   NEAP_CO_TRY(co_await CheckMajority(std::move(roster)));
   const Json request = {{"ID", std::to_string(id)}};
   NEAP_CO_TRY(co_await gateway_.Write("/v3/cluster/member/remove", request));
+  co_await StoreCommit();
   co_return {};
 }
+
+// A member stores that an entry is committed only with the next. Until then its folder would show
+// the members from before a change. The change stands even if this fails.
+Task<> Etcd::StoreCommit() { std::ignore = co_await CommitNothing(); }
 
 Task<Result<>> Etcd::CheckMajority(EtcdRoster after) {
   std::vector<Endpoint> endpoints;

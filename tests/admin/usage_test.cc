@@ -187,6 +187,57 @@ TEST_F(Usage, ADamagedCopyIsPassedOverAndNoSoundOneIsAnError) {
   }
   for (int tries = 0; tries < 2; ++tries)
     EXPECT_FALSE(world.Run(SumUsage(rig.admin(), 0, UINT64_MAX)));
+  EXPECT_EQ(rig.Must(SumUsage(rig.admin(), 0, UINT64_MAX, /*accept_loss=*/true)).lost_days.size(),
+            1);
+}
+
+// Bug 31.145.
+TEST_F(Usage, ADamagedCopyIsMendedThoughNobodyAsksForTheBill) {
+  Read(0, 20);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  for (const std::size_t host : Holders()) {
+    sim::Disk& disk = rig.machine(host).disk();
+    for (const std::string& path : disk.Paths()) {
+      if (path.starts_with("usage/")) disk.FlipBit(path, 40);
+    }
+    world.RunFor(host::SheetCopies::kRepairPause + UsageRecorder::kPeriod);
+  }
+  EXPECT_EQ(Sum().requests, 20);
+}
+
+// Bug 31.144.
+TEST_F(Usage, AFormerKeepersOldVersionDoesNotPassForTheWhole) {
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  std::vector<Created> created;
+  rig.Must(CreateDatabases(rig.admin(), {.names = {"shop"}, .password = "secret"}, created));
+  rig.Use("shop");
+  Read(4, 20);
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  const NodeName former = host::SheetRing(rig.admin().nodes()).KeepersOf(Checksum("host-4")).back();
+  rig.Must(Drain(rig.admin(), former));
+  world.RunFor(2 * UsageRecorder::kPeriod);
+  Read(4, 20);
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    if (rig.machine(host).name() != former) Wipe(host);
+  }
+  world.RunFor(5s);
+  const Result<FleetUsage> bill = world.Run(SumUsage(rig.admin(), 0, UINT64_MAX));
+  ASSERT_FALSE(bill);
+  EXPECT_THAT(bill.error().message, testing::HasSubstr("is lost"));
+}
+
+// Bug 31.146.
+TEST_F(Usage, IsCopiedFromAHostThatCannotHandItOver) {
+  Read(4, 20);
+  rig.Must(DropDatabase(rig.admin(), Rig::kDb));
+  world.RunFor(3 * UsageRecorder::kPeriod);
+  for (std::size_t host = 0; host < 4; ++host) Wipe(host);
+  world.RunFor(500ms);  // Before they would fetch it.
+  rig.Must(CheckUsageHasLeft(rig.admin(), "host-4", "0.6.0"));
+  rig.machine(4).LosePower();
+  EXPECT_EQ(Sum().requests, 20);
 }
 
 TEST_F(Usage, StorageIsCountedOnceThroughFailoversAndPauses) {

@@ -307,6 +307,36 @@ TEST_F(LiveImport, AnOldSourcesTimesToLiveCountFromWhenItSetThem) {
   EXPECT_EQ(Do(0, {"EXISTS", "brief"}), "0");
 }
 
+// Bug 31.143.
+TEST_F(LiveImport, TheyDoSoThroughAFailoverWhileTheImportLags) {
+  source_.SetVersion("6.2.6");
+  source_.StopWriting();
+  Must(Import());
+  world().RunFor(3s);
+  source_.HoldStream(true);
+  source_.Send({"SELECT", "0"});
+  source_.Send({"SET", "k", "v", "EX", "100"});
+  const Duration ends = world().elapsed() + 100s;
+  world().RunFor(10s);
+  machine(Primary()).LosePower();
+  world().RunFor(3s);
+  source_.HoldStream(false);
+  ASSERT_EQ(Finish(), "");
+  EXPECT_LE(std::stol(Do(Primary(), {"PTTL", "k"})) * 1ms, ends - world().elapsed() + 300ms);
+}
+
+// Bug 31.141.
+TEST_F(LiveImport, ASealThatCannotBeLiftedYetKeepsTheLinkToTheSource) {
+  Must(Import());
+  Must(admin().Call(machine(Primary()).name(), Seal{.id = Imported().id}));
+  world().consensus().SetDown(true);
+  world().RunFor(20s);
+  source_.ForgetBacklog();
+  world().consensus().SetDown(false);
+  world().RunFor(5s);
+  FinishAndCompare();
+}
+
 // Bug 31.140.
 TEST_F(LiveImport, NorDoTheyEndEarlyBesideAClockThatIsBehind) {
   source_.SetVersion("6.2.6");

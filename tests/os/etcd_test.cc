@@ -206,6 +206,8 @@ TEST_F(EtcdTest, AFolderNamesItsMembersFromItsLogAndFromItsSnapshot) {
   RunUntil(runtime(), agrees);
   RunUntil(runtime(),
            [&] { return runtime().Run(etcd().RemoveMember(members[2].peer)).has_value(); });
+  // Bug 31.134: it must not take another write.
+  RunUntil(runtime(), [&] { return Stored(members[0]).members.size() == 2; });
   RunUntil(runtime(), agrees);
   EXPECT_EQ(Stored(members[0]).members.size(), 2);
 }

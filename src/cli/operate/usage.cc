@@ -95,11 +95,12 @@ Task<Result<Outcome>> Usage(admin::Cluster& cluster, const UsageOptions& options
                Join(usage.missing_hosts));
   }
   if (options.json) {
-    co_return Outcome{{{"since", DateOf(first)},
-                       {"until", options.until ? Json(DateOf(end)) : Json()},
-                       {"databases", RowsJson(usage.rows)},
-                       {"missing_hosts", usage.missing_hosts},
-                       {"lost_days", usage.checked ? Json(lost_days) : Json()}}};
+    co_return Outcome{
+        {{"since", DateOf(first)},
+         {"until", options.until ? Json(DateOf(end)) : Json()},
+         {"databases", RowsJson(usage.rows)},
+         {"missing_hosts", usage.missing_hosts},
+         {"lost_days", usage.checked || !lost_days.empty() ? Json(lost_days) : Json()}}};
   }
   if (options.csv) co_return Outcome{.text = RowsCsv(usage.rows)};
   co_return Outcome{.text = fmt::format("From the start of {} until {}, in UTC.\n{}", DateOf(first),

@@ -14,6 +14,8 @@ constexpr Duration kWritePause = 50ms;
 // A sheet's version in the index may be this old. Each change is a write to the catalog.
 constexpr Duration kIndexPause = 1h;
 constexpr std::size_t kLeastKeepers = 2;
+// So each is read a few times a day.
+constexpr std::size_t kScrubbedAtOnce = 8;
 
 }  // namespace
 
@@ -46,7 +48,9 @@ Task<> SheetCopies::Spread(Sheet sheet, Duration limit) {
     if (keeper != context_.self) sendings.push_back(send(keeper));
   }
   const Result<> sent = co_await AllSucceed(std::move(sendings));
-  if (!sent || sheet.id.version == 1) next_repair_ = {};
+  const auto indexed = indexed_.find(sheet.id.Unversioned());
+  const bool outdates = indexed != indexed_.end() && indexed->second.stale_through;
+  if (!sent || sheet.id.version == 1 || outdates) next_repair_ = {};
 }
 
 Task<Result<>> SheetCopies::HandOver() {
@@ -70,8 +74,15 @@ Task<> SheetCopies::RepairForEver() {
     if (runtime_.format() < Format::kV6) continue;
     if (ring == repaired_for && runtime_.Now() < next_repair_) continue;
     next_repair_ = runtime_.Now() + kRepairPause;
+    co_await Scrub();
     repaired_for = co_await Repair(ring) ? ring : SheetRing();
   }
+}
+
+Task<> SheetCopies::Scrub() {
+  const auto ids = co_await store_.List(SheetStore::Copies::kWritten);
+  for (std::size_t i = 0; ids && i < std::min(kScrubbedAtOnce, ids->size()); ++i)
+    std::ignore = co_await store_.Read((*ids)[scrubbed_++ % ids->size()]);
 }
 
 Task<Result<>> SheetCopies::Repair(const SheetRing& ring) {
@@ -157,17 +168,20 @@ Task<Result<>> SheetCopies::Index(const SheetRing& ring, const std::set<SheetId>
   if (std::exchange(indexed_listings_, listings) != listings) indexed_.clear();
   std::map<std::uint64_t, std::vector<SheetId>> by_author;
   for (const SheetId id : stored) {
-    const auto found = indexed_.find(id.Unversioned());
-    const bool due =
-        found == indexed_.end() ||
-        (found->second.version < id.version && runtime_.Now() - found->second.when >= kIndexPause);
-    if (due && (id.author == Checksum(context_.self) ||
-                ring.KeepersOf(id.author).front() == context_.self))
-      by_author[id.author].push_back(id);
+    const std::vector<NodeName> keepers = ring.KeepersOf(id.author);
+    if (id.author != Checksum(context_.self) && keepers.front() != context_.self) continue;
+    if (const auto found = indexed_.find(id.Unversioned()); found != indexed_.end()) {
+      Indexed& last = found->second;
+      if (std::exchange(last.keepers, keepers) != keepers) last.stale_through = id.version;
+      const bool old = last.version < id.version && runtime_.Now() - last.when >= kIndexPause;
+      if (!old && id.version <= last.stale_through.value_or(UINT64_MAX)) continue;
+    }
+    by_author[id.author].push_back(id);
   }
   for (const auto& [author, ids] : by_author) {
     NEAP_CO_TRY(co_await AddToSheetIndex(context_.catalog.consensus(), ids));
-    for (const SheetId id : ids) indexed_[id.Unversioned()] = {id.version, runtime_.Now()};
+    for (const SheetId id : ids)
+      indexed_[id.Unversioned()] = {id.version, runtime_.Now(), ring.KeepersOf(author)};
   }
   co_return {};
 }

@@ -34,6 +34,9 @@ class SheetCopies {
   struct Indexed {
     std::uint64_t version = 0;
     Uptime when;
+    std::vector<NodeName> keepers;
+    // A former keeper may have the versions up to here, which must not pass for the latest.
+    std::optional<std::uint64_t> stale_through;
   };
 
   // Without the hosts that have been failing for that long.
@@ -45,6 +48,8 @@ class SheetCopies {
   Task<Result<typename Message::Reply>> Call(NodeName host, Message message, Duration limit);
 
   Task<> RepairForEver();
+  // Reads the next few sheets, so that a damaged one is fetched again while others are sound.
+  Task<> Scrub();
   Task<Result<>> Repair(const SheetRing& ring);
   // Moves each of `ids` to `stored` once it is on that host's disk.
   Task<Result<>> Compare(const SheetRing& ring, NodeName host, std::vector<SheetId> ids,
@@ -58,6 +63,7 @@ class SheetCopies {
   rpc::Dialer dialer_{runtime_, context_.network};
   Semaphore repairing_{1};
   Uptime next_repair_{};
+  std::size_t scrubbed_ = runtime_.random().Below(SheetList::kKeptDays);
   std::map<NodeName, Failing> failing_;
   std::map<SheetId, Indexed> indexed_;  // By the id without its version.
   std::uint64_t indexed_listings_ = 0;  // The catalog may have been lost if that count has changed.
