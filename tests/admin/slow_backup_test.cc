@@ -99,15 +99,16 @@ TEST_F(SlowBackup, GetsPurgedValuesThatTheHostsHoldOnlySealed) {
 
 TEST_F(SlowBackup, AndIfItsCommandIsNearlyAlwaysStopped) {
   Begin(1ms);
-  const auto stutter = [](sim::World& world, sim::Runtime& command, io::Runtime& clock) -> Task<> {
-    while (true) {
+  // It runs for 2 to 10 ms in turn. The sum of random times could fall short of what it needs.
+  const auto stutter = [](sim::Runtime& command, io::Runtime& clock) -> Task<> {
+    for (int turn = 0;; ++turn) {
       command.Pause();
       co_await io::Sleep(clock, Rig::kInterval / 3);
       command.Resume();
-      co_await io::Sleep(clock, world.random().Between(2ms, 10ms));
+      co_await io::Sleep(clock, 2ms + (turn % 9 * 1ms));
     }
   };
-  rig_.worker().Spawn(stutter(rig_.world(), rig_.desk().runtime(), rig_.worker().runtime()));
+  rig_.worker().Spawn(stutter(rig_.desk().runtime(), rig_.worker().runtime()));
   EXPECT_GT(Outlast([this] { return done_.has_value(); }), 2);
   rig_.worker().Kill();
   rig_.desk().runtime().Resume();
