@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "admin/new_children.h"
 #include "admin/partitions.h"
 #include "admin/unread.h"
 #include "admin/whole_view.h"
@@ -18,6 +19,7 @@ namespace {
 using catalog::Database;
 
 constexpr std::size_t kNotesAtOnce = 32;
+constexpr const char* kAppeared = "it appeared while the hosts were being asked";
 
 bool MayHaveFormerHolders(const Database& record) {
   return !record.former_holders || !record.former_holders->empty();
@@ -164,10 +166,20 @@ Task<DatabaseView> Prove(Cluster& cluster, DatabaseView first) {
 }
 
 Task<std::vector<DatabaseView>> Prove(Cluster& cluster, std::vector<DatabaseView> first) {
+  std::vector<DatabaseView> children;
   (void)co_await ForEachPartition(first.size(), [&](std::size_t i) -> Task<Result<>> {
+    const std::uint32_t listed = CountPlaces(first[i].record);
     first[i] = co_await AskAgain(cluster, std::move(first[i]));
+    for (DatabaseView& child : co_await ViewNewChildren(cluster, listed, first[i].record))
+      children.push_back(std::move(child));
     co_return {};
   });
+  for (DatabaseView& child : children) {
+    if (std::ranges::count(first, child.record.id, [](auto& view) { return view.record.id; }) > 0)
+      continue;
+    child.why_unknown = kAppeared;
+    first.push_back(std::move(child));
+  }
   co_await NoteAll(cluster, first);
   co_return first;
 }
@@ -186,7 +198,7 @@ Task<Survey> Prove(Cluster& cluster, Survey first) {
           if (replaced) TakeRecordsOfStrays(second, *replaced);
           Conclude(*found->second, view, replaced, folders, view.in_catalog);
         } else {
-          view.why_unknown = "it appeared while the hosts were being asked";
+          view.why_unknown = kAppeared;
         }
         co_return {};
       });

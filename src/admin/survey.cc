@@ -5,6 +5,7 @@
 
 #include "admin/catalog_loss.h"
 #include "admin/missed_orders.h"
+#include "admin/new_children.h"
 #include "admin/partitions.h"
 #include "admin/reach.h"
 #include "admin/sight.h"
@@ -125,10 +126,16 @@ Task<Result<catalog::Wholeness>> LearnHostsIfLost(Cluster& cluster) {
 Task<Result<>> ReadNewcomers(Cluster& cluster, Views& views) {
   if (std::ranges::all_of(views | std::views::values, &DatabaseView::in_catalog)) co_return {};
   NEAP_CO_LET(std::vector<Database> records, co_await cluster.catalog().List());
-  for (Database& record : records) {
+  for (const Database& record : records) {
     const auto view = views.find(record.id);
     if (view != views.end() && !std::exchange(view->second.in_catalog, true))
-      view->second.record = std::move(record);
+      view->second.record = record;
+  }
+  // So would a child that is in a host's later record of the map.
+  for (const Database& record : records) {
+    const auto first = views.find(WholeId(record));
+    if (first != views.end() && PartitionNumber(record) < CountPlaces(first->second.record))
+      views.try_emplace(record.id, DatabaseView{.record = record, .in_catalog = true});
   }
   co_return {};
 }
@@ -358,7 +365,13 @@ Task<Result<std::vector<DatabaseView>>> SurveyPartitions(Cluster& cluster, std::
                                                          Dropped dropped) {
   if (co_await cluster.Connect()) {
     Result<Partitions> records = co_await ReadComplete(cluster.catalog(), name);
-    if (records) co_return co_await ViewEach(cluster, *std::move(records));
+    if (records) {
+      const std::uint32_t listed = records->size();
+      std::vector<DatabaseView> views = co_await ViewEach(cluster, *std::move(records));
+      for (DatabaseView& child : co_await ViewNewChildren(cluster, listed, views.front().record))
+        views.push_back(std::move(child));
+      co_return views;
+    }
   }
   // The catalog may be down or lost, and the hosts have it all the same.
   Survey survey = co_await SurveyFleet(cluster);

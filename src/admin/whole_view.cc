@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/new_children.h"
 #include "admin/partitions.h"
 
 namespace neap::admin {
@@ -40,13 +41,14 @@ std::string WholeView::WhyIncomplete() const {
 }
 
 bool WholeView::serving() const {
-  return std::ranges::all_of(partitions, &DatabaseView::serving) && WhyIncomplete().empty();
+  return std::ranges::all_of(WithSlots(*this), &DatabaseView::serving) && WhyIncomplete().empty();
 }
 
 std::string WholeView::WhyNotServing() const {
   if (std::string why = WhyIncomplete(); !why.empty()) return why;
-  const auto down = std::ranges::find_if_not(partitions, &DatabaseView::serving);
-  return down == partitions.end() ? "" : AboutPartition(**down, (*down)->WhyNotServing());
+  const std::vector<const DatabaseView*> needed = WithSlots(*this);
+  const auto down = std::ranges::find_if_not(needed, &DatabaseView::serving);
+  return down == needed.end() ? "" : AboutPartition(**down, (*down)->WhyNotServing());
 }
 
 Size WholeView::TotalBytes() const { return Sum(*this, &DatabaseView::TotalBytes); }
@@ -101,9 +103,8 @@ std::vector<WholeView> Wholes(std::span<const DatabaseView> views) {
   std::vector<WholeView> wholes;
   std::map<DbId, std::size_t> places;
   for (const DatabaseView& view : views) {
-    std::size_t place = wholes.size();
-    if (view.record.partition)
-      place = places.try_emplace(WholeId(view.record), place).first->second;
+    // A rebuild may have put a first partition back as the ordinary database that it once was.
+    const std::size_t place = places.try_emplace(WholeId(view.record), wholes.size()).first->second;
     if (place == wholes.size()) wholes.emplace_back();
     wholes[place].partitions.push_back(&view);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/new_children.h"
 #include "admin/sight.h"
 #include "admin/whole_view.h"
 #include "base/units.h"
@@ -92,7 +93,7 @@ void AddDatabase(Health& health, const admin::WholeView& whole) {
   };
   if (!whole.serving()) {
     health.unavailable.push_back({whole.name(), whole.WhyNotServing()});
-  } else if (std::ranges::any_of(whole.partitions, degraded)) {
+  } else if (std::ranges::any_of(WithSlots(whole), degraded)) {
     ++health.degraded;
   }
 }

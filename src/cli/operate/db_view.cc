@@ -1,5 +1,6 @@
 // cli/operate/db_view.cc: `neap db list` and `neap db show`.
 #include "admin/live_import.h"
+#include "admin/new_children.h"
 #include "admin/partitions.h"
 #include "admin/proof.h"
 #include "admin/survey.h"
@@ -141,7 +142,7 @@ Json BriefJson(const DatabaseView& view) {
 std::string State(const WholeView& whole) {
   if (!whole.serving()) return "unavailable";
   std::string worst = "serving";
-  for (const DatabaseView* view : whole.partitions) {
+  for (const DatabaseView* view : WithSlots(whole)) {
     if (worst != "degraded" && State(*view) != "serving") worst = State(*view);
   }
   return worst;
