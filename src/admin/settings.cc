@@ -14,7 +14,9 @@
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "catalog/partition_records.h"
 #include "catalog/password.h"
+#include "catalog/splits.h"
 #include "clock/reading.h"
 #include "replication/messages.h"
 
@@ -154,16 +156,26 @@ Task<Result<>> Enforce(Cluster& cluster, catalog::Database& record, const Databa
 }
 
 // Gives the partitions after the first their number of replicas.
-Task<Result<>> CountOthers(Cluster& cluster, Partitions& partitions, const DatabaseChange& change,
-                           ReplicaCounter& counter) {
+Task<Result<Partitions>> CountOthers(Cluster& cluster, catalog::Database first,
+                                     std::uint32_t replicas, ReplicaCounter& counter) {
   const auto set = [&](catalog::Database& record) -> Result<> {
     NEAP_TRY(StillThere(record));
-    return counter.Set(record, change.replicas.value());
+    // Until then the controller keeps it on its parent's hosts.
+    if (IsSplittingOff(record) && !HasBegun(record))
+      return NotYet("{} is being split off, and has yet to get its keys", record.name);
+    return counter.Set(record, replicas);
   };
-  for (catalog::Database& record : std::span(partitions).subspan(1)) {
-    NEAP_CO_LET(record, co_await cluster.Update(record.id, set));
-  }
-  co_return {};
+  const auto set_all = [&](std::span<catalog::Database> records) -> Task<Result<>> {
+    for (catalog::Database& record : records) {
+      if (PartitionNumber(record) == 0) continue;
+      const std::uint64_t version = record.version;
+      NEAP_CO_LET(record, co_await cluster.catalog().Update(record.id, set));
+      if (record.version != version) cluster.Report(fmt::format("changed {}", record.name));
+    }
+    co_return {};
+  };
+  co_return co_await cluster.Persevere(
+      [&] { return CoverPartitions(cluster.catalog(), first, set_all); });
 }
 
 Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database& found,
@@ -179,7 +191,10 @@ Task<Result<catalog::Database>> Change(Cluster& cluster, const catalog::Database
   NEAP_CO_LET(partitions, co_await Spread(cluster, std::move(changed)));
   NEAP_CO_TRY(StillThere(partitions.front()));
   NEAP_CO_TRY(CheckComplete(partitions));
-  if (change.replicas) NEAP_CO_TRY(co_await CountOthers(cluster, partitions, change, counter));
+  if (change.replicas && partitions.front().partitioning) {
+    NEAP_CO_LET(partitions,
+                co_await CountOthers(cluster, partitions.front(), *change.replicas, counter));
+  }
   NEAP_CO_TRY(co_await ForEachPartition(
       partitions.size(), [&](std::size_t i) { return Enforce(cluster, partitions[i], change); }));
   co_return std::move(partitions.front());

@@ -1,6 +1,7 @@
 #include "catalog/partition_records.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/sync.h"
 #include "catalog/layout.h"
@@ -22,25 +23,48 @@ Task<Result<std::vector<Database>>> ReadExisting(Catalog& catalog, std::vector<D
   co_return records;
 }
 
+// By number, and without the first and the `known`.
+Task<Result<std::vector<Database>>> ReadOthers(Catalog& catalog, Database first,
+                                               std::set<std::uint32_t> known) {
+  if (!first.partitioning) co_return std::vector<Database>();
+  const auto places = static_cast<std::uint32_t>(first.partitioning->slots.size());
+  std::vector<DbId> ids;
+  for (std::uint32_t number = 1; number < places; ++number) {
+    if (!known.contains(number)) ids.push_back(PartitionId(first.id, number));
+  }
+  NEAP_CO_LET(std::vector<Database> records, co_await ReadExisting(catalog, std::move(ids)));
+  // More splits may have begun, or a rebuild may have put the map back as it was before the last.
+  for (std::uint32_t number = places;; ++number) {
+    if (known.contains(number)) continue;
+    Result<Database> later = co_await catalog.Get(PartitionId(first.id, number));
+    if (!later && later.error().kind == ErrorKind::kNotFound) co_return records;
+    NEAP_CO_LET(records.emplace_back(), std::move(later));
+  }
+}
+
 }  // namespace
 
 Task<Result<std::vector<Database>>> ReadPartitions(Catalog& catalog, Database first) {
-  std::vector<Database> records;
-  if (first.partitioning) {
-    std::vector<DbId> ids;
-    for (std::uint32_t number = 1; number < first.partitioning->slots.size(); ++number) {
-      ids.push_back(PartitionId(first.id, number));
-    }
-    NEAP_CO_LET(records, co_await ReadExisting(catalog, std::move(ids)));
-    // A rebuild may have put the map back as it was before the last splits began.
-    for (auto number = static_cast<std::uint32_t>(first.partitioning->slots.size());; ++number) {
-      Result<Database> later = co_await catalog.Get(PartitionId(first.id, number));
-      if (!later && later.error().kind == ErrorKind::kNotFound) break;
-      NEAP_CO_LET(records.emplace_back(), std::move(later));
-    }
-  }
+  NEAP_CO_LET(std::vector<Database> records, co_await ReadOthers(catalog, first, {}));
   records.insert(records.begin(), std::move(first));
   co_return records;
+}
+
+Task<Result<std::vector<Database>>> CoverPartitions(Catalog& catalog, Database first,
+                                                    PartitionsStep step) {
+  std::vector<Database> covered;
+  std::set<std::uint32_t> numbers;
+  NEAP_CO_LET(std::vector<Database> fresh, co_await ReadPartitions(catalog, std::move(first)));
+  while (!fresh.empty()) {
+    NEAP_CO_TRY(co_await step(fresh));
+    for (Database& record : fresh) {
+      numbers.insert(PartitionNumber(record));
+      covered.push_back(std::move(record));
+    }
+    NEAP_CO_LET(fresh, co_await ReadOthers(catalog, covered.front(), numbers));
+  }
+  std::ranges::sort(covered, {}, PartitionNumber);
+  co_return covered;
 }
 
 Task<Result<std::vector<Database>>> ReadLeftoverPartitions(Catalog& catalog, std::string name) {

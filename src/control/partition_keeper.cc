@@ -36,21 +36,23 @@ Task<Result<std::vector<Database>>> AlignPartitions(io::Runtime& runtime, catalo
   NEAP_CO_LET(Database decided, co_await catalog.Get(first));
   const bool dropped = decided.dropped;
   if (dropped && decided.partitioning) NEAP_CO_TRY(co_await EndCreation(catalog, first));
-  NEAP_CO_LET(std::vector<Database> records, co_await ReadPartitions(catalog, std::move(decided)));
-  // It is the first's, unless a rebuild has put that back as it was before the last change.
-  const Database latest = std::ranges::max(records, {}, EditionOf);
+  Database latest = decided;
   const auto align = [&](Database& record) -> Result<> {
     dropped ? MarkDropped(record, runtime.WallTime()) : TakeEdition(record, latest);
     return {};
   };
-  const auto update = [&](std::size_t i) -> Task<Result<>> {
-    Database& record = records[i];
-    if (record.dropped || (!dropped && EditionOf(record) == EditionOf(latest))) co_return {};
-    NEAP_CO_LET(record, co_await catalog.Update(record.id, align));
-    co_return {};
+  const auto align_all = [&](std::span<Database> records) -> Task<Result<>> {
+    // It is the first's, unless a rebuild has put that back as it was before the last change.
+    if (records.front().id == first) latest = std::ranges::max(records, {}, EditionOf);
+    const auto update = [&](std::size_t i) -> Task<Result<>> {
+      Database& record = records[i];
+      if (record.dropped || (!dropped && EditionOf(record) >= EditionOf(latest))) co_return {};
+      NEAP_CO_LET(record, co_await catalog.Update(record.id, align));
+      co_return {};
+    };
+    co_return co_await ForEach(records.size(), catalog::kPartitionsAtOnce, update);
   };
-  NEAP_CO_TRY(co_await ForEach(records.size(), catalog::kPartitionsAtOnce, update));
-  co_return records;
+  co_return co_await CoverPartitions(catalog, std::move(decided), align_all);
 }
 
 void PartitionKeeper::OnDatabase(const Database& record) {
