@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/abandoned_splits.h"
 #include "admin/lost_folders.h"
 #include "admin/lost_rewinds.h"
 #include "admin/missed_orders.h"
@@ -160,6 +161,7 @@ class Rebuild {
         co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return cluster_.catalog().CheckLife(life_); }));
     NEAP_CO_TRY(co_await ResumeRewinds(cluster_, survey_));
+    NEAP_CO_TRY(co_await RepeatSplits(cluster_, abandoned_));
     NEAP_CO_TRY(co_await NoteLatecomers());
     NEAP_CO_TRY(co_await NoteUnheard());
     NEAP_CO_TRY(co_await SettleNames());
@@ -254,6 +256,8 @@ class Rebuild {
         taken |= !view.record.dropped;
       } else if (Verdict verdict = strays.Judge(view); verdict.kind == kDropped) {
         lost_.push_back({&view, kDropped});
+      } else if (WasAbandoned(survey_, view.record) == Abandoned::kYes) {
+        abandoned_.push_back(view.record);
       } else {
         claimants.emplace_back(&view, std::move(verdict));
       }
@@ -461,6 +465,7 @@ class Rebuild {
   std::vector<NodeName> unheard_;
   bool partial_ = false;  // It was lost, and no rebuild since has heard from every host.
   std::vector<Lost> lost_;
+  std::vector<Database> abandoned_;
   std::map<DbId, Database> tombstones_;  // Of what rewinds have replaced.
   std::string life_;
   Displaced displaced_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/abandoned_splits.h"
 #include "admin/archiving.h"
 #include "admin/creating.h"
 #include "admin/storing.h"
@@ -127,6 +128,7 @@ Task<Result<>> CheckCanSplit(Cluster& cluster, Database first, PartitionsChange 
   NEAP_CO_LET(const Partitions partitions,
               co_await cluster.Persevere([&] { return ReadPartitions(cluster.catalog(), first); }));
   NEAP_CO_TRY(CheckComplete(partitions));
+  NEAP_CO_TRY(co_await CheckNoChildIsMissed(cluster, first));
   NEAP_CO_TRY(ChangeRecord(change, first));
   co_return co_await CheckRoom(cluster, partitions, change.count.value_or(0));
 }

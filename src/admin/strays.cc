@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/abandoned_splits.h"
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
 #include "catalog/partitions.h"
@@ -26,7 +27,7 @@ Strays::Strays(const Survey& survey, bool accept_loss)
     : survey_(survey), unheard_(UnheardHosts(survey)) {
   const auto note = [this](const catalog::Database& record) {
     succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
-    if (record.dropped && record.partitioning) succeeded_.insert(record.id);
+    if (record.dropped) succeeded_.insert(record.id);
     if (record.archiving.replaces) return;
     for (const catalog::Forerunner& one : record.archiving.forerunners) succeeded_.insert(one.id);
   };
@@ -82,6 +83,10 @@ Verdict Strays::Judge(const DatabaseView& view) const {
     return {kDisowned,
             "the hosts that have it were overruled by accepting a loss, and it went on elsewhere"};
   }
+  const Abandoned abandoned = WasAbandoned(survey_, record);
+  if (abandoned == Abandoned::kYes) return {kUnborn, "it is of a split that a rebuild did without"};
+  if (abandoned == Abandoned::kPerhaps)
+    return {kUnborn, "its parent is not serving, and may have later writes to its keys"};
   const bool unborn = record.config.in_sync.empty();
   const std::vector<NodeName>& witnesses = unborn ? record.wanted : record.config.in_sync;
   std::vector<NodeName> missing;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/abandoned_splits.h"
 #include "catalog/layout.h"
+#include "catalog/partitions.h"
 
 namespace neap::admin {
 namespace {
@@ -24,6 +26,14 @@ void AddIfUncounted(purge::Kinship& kinship, const catalog::Database& record, co
   if (replica.purged_through && replica.role == host::Role::kNone && !replica.InFailedFolder() &&
       !Holds(record, host)) {
     kinship.AddUncounted(record.id, host);
+  }
+}
+
+// It has links to its parent's files, or keys from those.
+void AddStrayChild(purge::Kinship& kinship, const DatabaseView& stray) {
+  if (PartitionNumber(stray.record) == 0) return;
+  for (const auto& [host, replica] : stray.replicas) {
+    if (replica.purged_through) kinship.AddUncounted(WholeId(stray.record), host);
   }
 }
 
@@ -79,6 +89,7 @@ void AddUnread(const Cluster& cluster, const Survey& survey, purge::Kinship& kin
   for (const DatabaseView& view : survey.databases) {
     for (const auto& [host, replica] : view.replicas)
       AddIfUncounted(kinship, view.record, host, replica);
+    if (survey.catalog && !view.in_catalog) AddStrayChild(kinship, view);
   }
   for (const purge::Unread& unread : survey.unread) kinship.Add(unread);
 }
@@ -108,6 +119,11 @@ Task<> AskFormerHolders(Cluster& cluster, std::span<const catalog::Database> par
         if (records.contains(replica.id))
           AddIfUncounted(kinship, *records[replica.id], hosts[i], replica);
       }
+    }
+    for (const catalog::Database& record : partitions) {
+      if (!report) break;
+      const Result<bool> stray = co_await HasStrayChild(cluster, hosts[i], record);
+      if (stray.value_or(true)) kinship.AddUncounted(record.id, hosts[i]);
     }
     AddIfUnread(kinship, hosts[i], report);
     co_return {};

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/rare.h"
+#include "catalog/overruling.h"
 #include "catalog/partitions.h"
 #include "catalog/splits.h"
 
@@ -219,13 +220,18 @@ Task<Result<>> Splitter::BeginSplit(Whole& whole) {
   if (chosen == numbers.end()) co_return NotNow();
 
   const Database parent = whole.records.at(*chosen);
-  const Database child =
+  Database child =
       DraftOfChild(first, parent, number,
                    catalog::SlotsToCede(slots[*chosen], std::max<std::size_t>(pieces[*chosen], 2)));
   // A host that a rebuild did not hear may have a partition of that number.
   NEAP_CO_LET(const catalog::Marks marks, co_await catalog_.ReadMarks());
   if (marks.reserved.contains(catalog::kEveryName) || marks.reserved.contains(child.name))
     co_return NotNow();
+  // If the rebuild was told to do without that host, its record and its log must give way to these.
+  if (marks.rebuilt && first.version >= catalog::kLeap) {
+    child.version = first.version;
+    Overrule(child, std::max(*marks.rebuilt, runtime_.WallTime()));
+  }
   NEAP_CO_LET(const auto created, co_await catalog_.CreateChild(child, first, parent));
   if (created.record.id != child.id) co_return NotNow();
   if (created.applied) {

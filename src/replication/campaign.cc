@@ -265,6 +265,7 @@ Task<Result<>> Replica::Stand(Votes votes) {
 // A copy may take long, or hang. Meanwhile another member may finish first and hand over to this
 // one, or the database may be dropped.
 Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
+  const catalog::Database asked = record();
   std::optional<Result<Seed>> copied;
   Scope copying;
   copying.Spawn([](auto task, std::optional<Result<Seed>>& out, Signal& changed) -> Task<> {
@@ -272,7 +273,7 @@ Task<Result<>> Replica::Plant(Task<Result<Seed>> copy) {
     changed.NotifyAll();
   }(std::move(copy), copied, changed_));
   while (!copied && store_.member() && NeedsSeed()) co_await changed_.Wait();
-  if (!copied) {
+  if (!copied || (record().partition && catalog::Overrules(record(), asked))) {
     Rare<"replication: a copy of the source was abandoned">();
     co_return Fail(ErrorKind::kUnavailable, "it is choosing a primary");
   }

@@ -7,6 +7,8 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "catalog/overruling.h"
+#include "catalog/splits.h"
 #include "io/patience.h"
 #include "purge/former_folders.h"
 #include "purge/former_holders.h"
@@ -84,6 +86,9 @@ void Replica::Learn(catalog::Database record) {
   const bool new_epoch = record.config.epoch != store_.record().config.epoch;
   const bool member = IsMember(record, context_.self);
   if (new_epoch || !member) StopLeading(record);
+  // The parent may have been put back to before its cession, and have taken writes since.
+  if (IsSplittingOff(record) && !HasBegun(record) && Overrules(record, store_.record()))
+    seed_.reset();
   store_.SetRecord(std::move(record));
   if (new_epoch || !member) StopBacking();
   if (new_epoch) expected_until_ = context_.runtime.Now() + kFirstWait;

@@ -77,6 +77,10 @@ void Splits::Serve(rpc::Handlers& handlers) {
 
 Task<Result<replication::Seed>> Splits::Seed(Database child) {
   NEAP_CO_TRY(co_await PrepareMembers(child));
+  // The members may have answered for a later child of this number, which wants other slots.
+  NEAP_CO_LET(const Database listed, co_await context_.catalog.Get(child.id));
+  if (listed.origin != child.origin || listed.settings.first_slots != child.settings.first_slots)
+    co_return Fail(ErrorKind::kUnavailable, "its split has begun anew");
   // The child can't begin without the catalog, so this shows too that it is worth trying.
   NEAP_CO_LET(const Database parent,
               co_await context_.catalog.Get(ParentOf(child).value_or(child.id)));

@@ -1,0 +1,155 @@
+// Hosts come back with the child of a split that a rebuild of the catalog did without.
+#include "admin/splitting.h"
+#include "admin/survivor.h"
+#include "admin/whole_view.h"
+#include "catalog/splits.h"
+#include "tests/admin/lost_catalog.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class AbandonedSplitTest : public LostCatalogTest {
+ protected:
+  void SetUp() override {
+    rig.Must(ChangeDatabase(Operator(), "acme", {.settings = {.interval = 24h}}));
+    rig.Fill(0, Rig::kKeys, "first");
+    ASSERT_EQ(rig.Do(0, {"SET", "doomed", "a-secret"}), "OK");
+    rig.Must(PurgeDatabase(Operator(), "acme", true));
+  }
+
+  void AskForSplit(std::uint32_t count) {
+    rig.Change([count](Database& record) {
+      MakeOnlyPartition(record);
+      record.partitioning.value().wanted = count;
+    });
+  }
+
+  // Only host-0 stores the child's record, and links the files.
+  void AbandonUnborn(std::uint32_t count) {
+    Kill({1, 2});
+    AskForSplit(count);
+    ASSERT_TRUE(world.RunUntil(
+        [&] { return rig.replicas(0, child).context().files.CountSound(child) > 0; }));
+    world.RunFor(1s);
+    Kill({0});
+    LoseTheCatalog();
+    Start({1, 2});
+    Rebuild(/*accept_loss=*/true);
+    Start({0});
+  }
+
+  // The split ends, but the rebuild hears only from host-2, which knows nothing of it.
+  void MissBorn() {
+    Kill({2});
+    world.RunFor(5s);
+    AskForSplit(2);
+    ASSERT_TRUE(world.RunUntil(
+        [&] { return rig.replica(0).store().history().manifest().shared_through.has_value(); }));
+    Kill({0, 1});
+    LoseTheCatalog();
+    Start({2});
+    Rebuild(/*accept_loss=*/true);
+  }
+
+  void AbandonBorn() {
+    MissBorn();
+    const DatabaseView shown = rig.Show("acme");
+    rig.Must(AcceptLoss(Operator(), shown, "host-2"));
+    Start({0, 1});
+    world.RunFor(30s);
+  }
+
+  void ExpectAllThere(std::size_t partitions) {
+    EXPECT_EQ(rig.Must(FindLatestPartitions(Operator(), "acme")).size(), partitions);
+    rig.ExpectFilled(3, Rig::kKeys, "second");
+    EXPECT_EQ(rig.Do(3, {"DBSIZE"}), std::to_string(Rig::kKeys + 1));
+  }
+
+  const DbId child = catalog::PartitionId(Rig::kDb, 1);
+};
+
+class SplitAgainTest : public AbandonedSplitTest,
+                       public testing::WithParamInterface<std::pair<std::uint32_t, std::uint32_t>> {
+};
+
+// Bug 31.44.
+TEST_P(SplitAgainTest, ItsNewChildIsNotTakenForTheOld) {
+  const auto [before, after] = GetParam();
+  AbandonUnborn(before);
+  rig.Fill(3, Rig::kKeys, "second");
+  ASSERT_EQ(Refusal(ChangePartitions(Operator(), "acme", {.count = after})), "");
+  ExpectAllThere(after);
+}
+
+INSTANTIATE_TEST_SUITE_P(IntoAnotherNumber, SplitAgainTest,
+                         testing::Values(std::pair(3, 2), std::pair(2, 3), std::pair(5, 3)));
+
+TEST_F(AbandonedSplitTest, ANewChildTakesNothingFromTheLogOfAnOldOne) {
+  AbandonBorn();
+  rig.Fill(3, Rig::kKeys, "second");
+  ASSERT_EQ(Refusal(ChangePartitions(Operator(), "acme", {.count = 3})), "");
+  ExpectAllThere(3);
+}
+
+// Bug 31.120.
+TEST_F(AbandonedSplitTest, AnotherRebuildKeepsWhatTheParentHasTakenSince) {
+  AbandonBorn();
+  rig.Fill(3, Rig::kKeys, "second");
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  ExpectAllThere(2);
+}
+
+TEST_F(AbandonedSplitTest, EvenIfThatIsNotServing) {
+  AbandonBorn();
+  rig.Fill(3, Rig::kKeys, "second");
+  rig.Change([](Database& record) { record.config = {record.config.epoch + 1, "", {"host-4"}}; });
+  world.RunFor(5s);
+  const Rebuilt rebuilt = Rebuild();
+  ASSERT_EQ(rebuilt.frozen.size(), 1);
+  EXPECT_THAT(rebuilt.frozen.front().why, HasSubstr("its parent is not serving"));
+}
+
+TEST_F(AbandonedSplitTest, AChildThatAloneHasItsKeysIsPutBackAndNotReplaced) {
+  MissBorn();
+  Start({0, 1});
+  EXPECT_THAT(Refusal(ChangePartitions(Operator(), "acme", {.count = 2})),
+              HasSubstr("catalog rebuild"));
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  rig.ExpectFilled(3, Rig::kKeys, "first");
+}
+
+// Bug 31.43.
+TEST_F(AbandonedSplitTest, NoPurgeIsClaimedUntilItsFilesAreGone) {
+  AbandonUnborn(2);
+  const Instant deleted = world.WallTime();
+  ASSERT_EQ(rig.Do(3, {"DEL", "doomed"}), "1");
+  world.RunFor(1s);
+  EXPECT_LT(rig.Must(PurgeDatabase(Operator(), "acme", true)).Whole().PurgedThrough(), deleted);
+  ASSERT_THAT(rig.Search("a-secret"), Not(IsEmpty()));
+  const DatabaseView shown = rig.Show("acme");
+  EXPECT_LT(shown.PurgedThrough(), deleted);
+  EXPECT_THAT(shown.why_unknown, HasSubstr("host-0"));
+  const Survey survey = world.Run(Prove(rig.admin(), world.Run(SurveyFleet(rig.admin()))));
+  EXPECT_LT(survey.databases.front().PurgedThrough(), deleted);
+  EXPECT_LT(rig.LastProved("acme"), deleted);
+  for (const WholeView& whole : Wholes(survey.databases)) EXPECT_EQ(whole.WhyNotServing(), "");
+
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  EXPECT_GT(rig.Must(PurgeDatabase(Operator(), "acme", true)).Whole().PurgedThrough(), deleted);
+  EXPECT_THAT(rig.Search("a-secret"), IsEmpty());
+}
+
+TEST_F(AbandonedSplitTest, ItIsDroppedWithItsDatabase) {
+  AbandonBorn();
+  rig.Must(DropPartitions(Operator(), {rig.Record()}));
+  EXPECT_THAT(Rebuild().frozen, IsEmpty());
+  EXPECT_THAT(rig.Search("a-secret"), IsEmpty());
+}
+
+}  // namespace
+}  // namespace neap::admin
