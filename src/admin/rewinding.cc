@@ -1,6 +1,7 @@
 #include "admin/rewinding.h"
 
 #include "admin/admitter.h"
+#include "admin/archive_proof.h"
 #include "admin/archiving.h"
 #include "admin/barrier.h"
 #include "admin/creating_partitions.h"
@@ -81,7 +82,7 @@ class Rewinding {
     const DbId copy = restored.copy.record.id;
     // Or else the loss of the site would now be the loss of the database.
     Result<> decided = (co_await cluster_.Persevere([&] {
-                         return ArchivePresent(cluster_, copy);
+                         return ArchivePresent(cluster_, copy, cluster_.patience() / 2);
                        })).map([](Instant) {});
     if (decided) decided = co_await cluster_.Persevere([&] { return Decide(copy); });
     const bool refused = !decided && decided.error().kind == ErrorKind::kInvalid;
@@ -101,8 +102,10 @@ class Rewinding {
   Task<Result<archive::Routes>> Plan(Instant to) {
     const std::string_view left_out = archive::WhyLeftOut(vault_.settings(), original_);
     Result<Instant> present = Fail(ErrorKind::kInvalid, "{}", left_out);
-    if (left_out.empty())
-      present = co_await cluster_.Persevere([&] { return ArchivePresent(cluster_, original_.id); });
+    if (left_out.empty()) {
+      present = co_await cluster_.Persevere(
+          [&] { return ArchivePresent(cluster_, original_.id, cluster_.patience() / 2); });
+    }
     if (!present) {
       co_return Fail(present.error().kind,
                      "'{}' was not rewound, since its present can't be archived: {}",
@@ -146,8 +149,8 @@ class Rewinding {
     NEAP_CO_LET(Database first, co_await cluster_.catalog().Get(original_.id));
     if (first.archiving.replaced_by == copy) co_return {};
     NEAP_CO_TRY(StillThere(first));
-    // This leaves little to upload while writers wait.
-    NEAP_CO_TRY(co_await ArchivePresent(cluster_, original_.id));
+    // This leaves little to upload and to read back while writers wait.
+    NEAP_CO_TRY(co_await undo_.Try());
     NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
@@ -184,7 +187,7 @@ class Rewinding {
       NEAP_CO_TRY(co_await cluster_.Call(all[i].config.primary, hold));
       co_return {};
     }));
-    NEAP_CO_LET(const Instant present, co_await ArchivePresent(cluster_, original_.id));
+    NEAP_CO_LET(const Instant present, co_await undo_.Try());
     NEAP_CO_LET(const Partitions now, co_await control::AlignPartitions(
                                           cluster_.runtime(), cluster_.catalog(), original_.id));
     const auto epoch = [](const Database& one) { return one.config.epoch; };
@@ -233,6 +236,7 @@ class Rewinding {
   Cluster& cluster_;
   archive::Vault vault_;
   Database original_;
+  ProofOfPresent undo_{cluster_, vault_, original_};
   std::vector<Database> bearers_;      // It, and those that it has replaced since the moment.
   std::vector<Database> forerunners_;  // All that it has replaced.
 };

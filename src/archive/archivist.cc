@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "archive/newest.h"
-#include "base/units.h"
 #include "catalog/forerunners.h"
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
@@ -46,6 +45,7 @@ void Archivist::Start(rpc::Handlers& handlers) {
   handlers.On<FindStrays>(answer);
   handlers.On<TryArchive>(answer);
   handlers.On<CatchUp>(answer);
+  handlers.On<Scrub>(answer);
   handlers.On<CompareMark>(answer);
   handlers.On<HoldWrites>(answer);
   handlers.On<ReleaseWrites>(answer);
@@ -61,7 +61,8 @@ Lag Archivist::lag() const {
     Holding holding = writer.Report();
     const Duration age = holding.behind.value_or(0s);
     lag.oldest_change = std::max(lag.oldest_change, age);
-    lag.behind += age > (2 * settings_->every) + kSlack ? 1 : 0;
+    const bool stuck_unsure = holding.unsure && !holding.trouble.empty();
+    lag.behind += age > (2 * settings_->every) + kSlack || stuck_unsure ? 1 : 0;
     lag.late += writer.late() ? 1 : 0;
     if (lag.trouble.empty()) lag.trouble = std::move(holding.trouble);
   }
@@ -221,13 +222,24 @@ Task<Result<Instant>> Archivist::Answer(CatchUp request) {
     NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
     NEAP_CO_LET(const Vault vault, Open(settings_.value_or(catalog::Archive{})));
     if (auto outcome = writer->CatchUp(vault, asked, request.to)) co_return *std::move(outcome);
-    if (context_.runtime.Now() - asked >= CatchUp::kLongest) {
-      const std::string trouble = writer->Report().trouble;
-      co_return Fail(ErrorKind::kUnavailable, "{}",
-                     trouble.empty() ? fmt::format("it is uploading, and its host has sent {}",
-                                                   FormatSize(shared_.uplink.uploaded_bytes))
-                                     : trouble);
+    if (const Duration over = context_.runtime.Now() - asked - CatchUp::kLongest; over >= 0s) {
+      const std::string obstacle = writer->Obstacle();
+      if (!obstacle.empty() || over >= request.longer) {
+        co_return Fail(ErrorKind::kUnavailable, "{}",
+                       obstacle.empty() ? "the store is slow to take its log" : obstacle);
+      }
     }
+    co_await io::Sleep(context_.runtime, kCatchUpPause);
+  }
+}
+
+Task<Result<Scrubbed>> Archivist::Answer(Scrub request) {
+  for (const Uptime until = context_.runtime.Now() + Scrub::kLongest;;) {
+    NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+    NEAP_CO_LET(const Vault vault, OpenVault());
+    Scrubbed scrubbed = writer->Scrub(vault, request.epoch, request.asked);
+    if (scrubbed.whole || context_.runtime.Now() >= until) co_return scrubbed;
+    request = {request.id, scrubbed.epoch, scrubbed.asked};
     co_await io::Sleep(context_.runtime, kCatchUpPause);
   }
 }

@@ -10,6 +10,7 @@
 #include "redis/lookahead.h"
 #include "redis/precedence.h"
 #include "redis/pubsub/board.h"
+#include "redis/pubsub/inbox.h"
 #include "redis/queue_work.h"
 #include "redis/session_commands.h"
 #include "redis/slot_check.h"
@@ -207,6 +208,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
         (call.footer.must_resend() || (header.block_steps && !CheckSlotsOfBlock(call))))
       break;
     NoteQueueWork(call, command->signature);
+    NoteUsedKeys(call, command->signature);
     if (header.block_steps && call.transaction.written_bytes() > kMaxMessageBytes)
       co_await call.transaction.DropSuperseded(written_before);
     if (meter.starved()) co_return Meter::Starved();
@@ -237,8 +239,8 @@ const CommandTable<DataCommand>& InternalSteps() {
       DataCommand{{kBlockStep, 3, Access::kRead}, ShortBlock},
       DataCommand{{kTimeStep, 1, Access::kRead}, TellTime},
   };
-  static const CommandTable<DataCommand> table{kSteps, RangeSteps(), ScriptSteps(),
-                                               pubsub::Steps()};
+  static const CommandTable<DataCommand> table{kSteps, RangeSteps(), ScriptSteps(), pubsub::Steps(),
+                                               pubsub::InboxSteps()};
   return table;
 }
 

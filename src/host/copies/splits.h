@@ -30,6 +30,18 @@ struct CedeSlots {
   engine::Cession cession;
 };
 
+struct CededImage {
+  Image image;
+  std::optional<engine::LinesUpdate> lines;  // See Engine::ceded_lines.
+};
+
+// From format 7, in its place.
+struct CedeWithLines {
+  static constexpr rpc::Type kType = 183;
+  using Reply = CededImage;
+  CedeSlots request;
+};
+
 // Whose keys a replica would have if all of its log were to commit.
 struct KeptSlots {
   std::optional<SlotSet> own;  // Absent if it is from before any split.
@@ -73,7 +85,7 @@ class Splits {
   // Returns whether to go on at once.
   Task<bool> FollowParent(replication::Context& folder, DbId child, const Parent& parent,
                           const Parent::Moment& moment, Preparation& preparation);
-  Task<Result<Image>> Cede(rpc::Channel& channel, CedeSlots request);
+  Task<Result<CededImage>> Cede(rpc::Channel& channel, CedeSlots request);
   Task<> CorrectMap(catalog::Database child);
 
   replication::Replicas& replicas_;
