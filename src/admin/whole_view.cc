@@ -104,7 +104,8 @@ std::vector<WholeView> Wholes(std::span<const DatabaseView> views) {
   std::map<DbId, std::size_t> places;
   for (const DatabaseView& view : views) {
     // A rebuild may have put a first partition back as the ordinary database that it once was.
-    const std::size_t place = places.try_emplace(WholeId(view.record), wholes.size()).first->second;
+    const std::size_t known = places.try_emplace(WholeId(view.record), wholes.size()).first->second;
+    const std::size_t place = view.record.partition ? known : wholes.size();
     if (place == wholes.size()) wholes.emplace_back();
     wholes[place].partitions.push_back(&view);
   }
