@@ -107,8 +107,12 @@ TEST_F(AbandonedSplitTest, AnotherRebuildKeepsWhatTheParentHasTakenSince) {
 TEST_F(AbandonedSplitTest, EvenIfThatIsNotServing) {
   AbandonBorn();
   rig.Fill(3, Rig::kKeys, "second");
-  rig.Change([](Database& record) { record.config = {record.config.epoch + 1, "", {"host-4"}}; });
+  // Every host of the child answers, and none of the parent's.
+  rig.Change([](Database& record) { record.wanted = {"host-3", "host-4"}; });
+  ASSERT_TRUE(world.RunUntil([&] { return !rig.replica(2).store().member(); }));
+  Kill({3, 4});
   world.RunFor(5s);
+  ASSERT_FALSE(rig.Show("acme").serving());
   const Rebuilt rebuilt = Rebuild();
   ASSERT_EQ(rebuilt.frozen.size(), 1);
   EXPECT_THAT(rebuilt.frozen.front().why, HasSubstr("its parent is not serving"));
