@@ -165,7 +165,15 @@ Engine::~Engine() = default;
 
 void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(writes); }
 
-void Engine::TakeUpLines(LinesCopy& copy) { parts_->sleepers.TakeUp(copy); }
+void Engine::TakeUpLines(LinesCopy& copy) {
+  Parts& parts = *parts_;
+  parts.sleepers.TakeUp(copy);
+  const std::optional<Cession>& cession = parts.context.manifest.cession;
+  if (!cession || parts.ceded_lines || parts.memtables.behind()) return;
+  // Some of the child's clients may have been sent away since, and have left the lines.
+  parts.ceded_lines = parts.sleepers.LinesIn(cession->slots);
+  if (parts.ceded_lines) parts.ceded_lines->joined.push_back({Lines::kAbsentees});
+}
 
 void Engine::PutDownLines() { parts_->sleepers.PutDown(!parts_->memtables.behind()); }
 

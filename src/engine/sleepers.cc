@@ -106,6 +106,9 @@ Instant Sleepers::NewWait(Instant now) {
 void Sleepers::TakeUp(LinesCopy& copy) {
   if (std::exchange(copy_, &copy) != nullptr) return;
   lines_.set_copy(copy_);
+  // It may have come before the word that its primary has stepped down.
+  const std::optional<Parting> parting = copy.TakeParting();
+  if (parting) copy.OnResigned();
   for (const auto& [since, client] : std::map(copy.clients())) {
     if (since != Lines::kAbsentees) last_wait_ = std::max(last_wait_, since);
     // Their host has died, or has been silent for longer than a turn is kept.
@@ -124,7 +127,7 @@ void Sleepers::TakeUp(LinesCopy& copy) {
   }
   const std::map<KeyHash, Lines::Turn> ready = copy.ready();
   for (const auto& [key, turn] : ready) lines_.InheritReady(key, turn);
-  if (const std::optional<Parting> parting = copy.TakeParting()) GoOnFrom(*parting);
+  if (parting) GoOnFrom(*parting);
   for (const auto& [key, turn] : ready) WakeAt(key);
 }
 

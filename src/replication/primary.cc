@@ -31,6 +31,7 @@ bool OwesArchive(Store& store, Uptime now) {
 constexpr std::size_t kLightShare = 16;
 constexpr Duration kLightenLimit = 1s;
 constexpr Duration kLightenAgain = 10s;
+constexpr Duration kSplitLimit = 2s;
 constexpr Duration kCalledOff = 1min;  // A handover that has not asked again for this long.
 
 // New jobs are held back meanwhile, so it is only a part of the lateness that is allowed. But it is
@@ -324,6 +325,11 @@ bool Primary::FinishJobs() {
       serving() && !Cramped() && !store_.stripped() && Judge(own).lead == MayLead::kYes;
   if (can_wait && OwesArchive(store_, now)) return false;
   if (now - std::exchange(asked_to_finish_, now) > kCalledOff) finishing_.reset();
+  // Only this primary has all the lines that a split's child is about to ask for.
+  if (can_wait && engine_.ceding() && now - finishing_.value_or(now) < kSplitLimit) {
+    finishing_ = finishing_.value_or(now);
+    return false;
+  }
   if (suffering || now - finishing_.value_or(now) >= FinishLimit(store_.record().settings.interval))
     return true;
   clock_

@@ -81,23 +81,6 @@ TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNone) {
   EXPECT_EQ(workers[2].Receive(), Popped("3"));
 }
 
-TEST_F(BlockedThroughSplitsTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
-  Block(far);
-  // The last flush then comes after the expiry, and drops it.
-  for (const NodeName& host : catalog::Members(Records()[0])) {
-    if (NumberOf(host) != near)
-      rig.machine(NumberOf(host)).network().conditions().latency = {3ms, 3ms};
-  }
-  SplitUntil([&](const replication::History& parent) {
-    return parent.last().index > parent.committed() && parent.at(parent.last().index).is_edit &&
-           EditOf(parent.at(parent.last().index)).cession;
-  });
-  // It comes between that edit and its commit.
-  EXPECT_EQ(Pipe(*producer, {{"MULTI"}, {"RPUSH", key, "1"}, {"PEXPIRE", key, "1"}, {"EXEC"}})[3],
-            "[1 1]");
-  EXPECT_EQ(workers[0].Receive(), Popped("1"));
-}
-
 // Bug 31.100. A split is followed by moves.
 TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNoneInAMove) {
   for (const std::size_t host : {near, near, far}) Block(host);
@@ -110,6 +93,42 @@ TEST_F(BlockedThroughSplitsTest, AShortLivedPushThatAnotherTookFailsNoneInAMove)
   EXPECT_EQ(workers[1].Receive(), Popped("2"));
   EXPECT_EQ(workers[2].Receive(), Popped("3"));
 }
+
+class BlockedAtEachStepOfASplitTest : public BlockedThroughSplitsTest,
+                                      public testing::WithParamInterface<int> {};
+
+TEST_P(BlockedAtEachStepOfASplitTest, NoneFailsIfTheParentIsMovedMeanwhile) {
+  for (const std::size_t host : {near, near, far}) Block(host);
+  ASSERT_EQ(Pipe(*producer, {{"MULTI"}, {"RPUSH", key, "1"}, {"PEXPIRE", key, "50"}, {"EXEC"}})[3],
+            "[1 1]");
+  ASSERT_EQ(workers[0].Receive(), Popped("1"));
+  const NodeName heir = Follower();
+  catalog::Catalog catalog(app.runtime(), app.consensus());
+  // It is a slow split, so that the move can come at any of its steps.
+  rig.machine(near).disk().conditions().sync_latency = {10ms, 10ms};
+  SplitUntil(
+      [&](const replication::History& parent) { return parent.manifest().flushed_index > 0; });
+  world.RunFor(GetParam() * 4ms);
+  rig.Must(catalog.Update(parent_id, [&](catalog::Database& record) {
+    std::iter_swap(record.wanted.begin(), std::ranges::find(record.wanted, heir));
+    return Result<>();
+  }));
+  world.RunFor(5s);
+  ASSERT_EQ(producer->Do({"RPUSH", key, "2", "3"}), "2");
+  EXPECT_EQ(workers[1].Receive(), Popped("2"));
+  EXPECT_EQ(workers[2].Receive(), Popped("3"));
+}
+
+TEST_P(BlockedAtEachStepOfASplitTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
+  Block(far);
+  SplitUntil([](const replication::History&) { return true; });
+  world.RunFor(GetParam() * 10ms);
+  EXPECT_EQ(Pipe(*producer, {{"MULTI"}, {"RPUSH", key, "1"}, {"PEXPIRE", key, "1"}, {"EXEC"}})[3],
+            "[1 1]");
+  EXPECT_EQ(workers[0].Receive(), Popped("1"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, BlockedAtEachStepOfASplitTest, testing::Range(0, 24));
 
 // It has not been told who waits, and so must suppose that anyone does.
 TEST_F(BlockedThroughSplitsTest, TheyAreServedFirstIfTheParentsPrimaryDiesMeanwhile) {
