@@ -349,6 +349,9 @@ Task<bool> Primary::Pause() {
   DispatchRest();
   engine_.PutDownLines();
   requests_.TurnAway();
+  // Its commit shows that the heir has the last word on the lines. The catalog's may be quicker.
+  if (serving() && !store_.lines().clients().empty() && context_.runtime.format() >= Format::kV7)
+    Log(false, {});
   const LogIndex in_flight = last().index;
   const Uptime deadline = context_.runtime.Now() + kDrainLimit;
   while (store_.history().committed() < in_flight) {
