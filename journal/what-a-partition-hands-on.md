@@ -45,3 +45,5 @@ One parcel is in flight at a time, so a partition passes on at most 256 messages
 | **It notes them as the cession commits** | Nothing can put those keys until the child serves, so the note stays true |
 
 **A wrong guess** was that this would end the `TRYAGAIN` of 30.25. The splits then failed no client, but the case still counted 54 errors. They came from the moves by which the controller spreads new partitions, and a plain `db move` showed them too ([31.100](bugs/31.100-a-move-failed-blocked-clients.md)). So the proof that clients have missed nothing, a `Parting`, is now part of the lines that followers get, and a split is one use of it.
+
+The case then still failed in 4 of 30 runs on a busy machine. Two races were closed. A parent could be moved in the middle of its split, which the simulation showed. And an heir could hear of its epoch from the catalog before the parting had come, which is inferred: in the runs that were traced, all of one moved partition's workers failed together. Since a handover waits for the parting to commit, 24 runs of 24 have held.

@@ -10,6 +10,6 @@
 
 **The cost.** Each blocking try hashes its first key for its slot, and followers are told two or three more bytes. Commands on a pushed key wait for its blocked clients to find the child.
 
-**What is left.** The lines go from format 7. Before that, or if the parent fails over between its cession and the child's start, the child serves blocked clients first but in the order that they come, as in 22.1.
+**What is left.** The lines go from format 7. Before that, the child serves blocked clients first but in the order that they come, as in 22.1. If the parent fails over between its cession and the child's start, so it does those that the parent had already sent away.
 
-**The tests.** `BlockedThroughSplitsTest.*`, and `Waiters` in the simulation, which had no blocked client on a database that it split.
+**The tests.** `BlockedThroughSplitsTest.*`, `BlockedAtEachStepOfASplitTest.*`, and `Waiters` in the simulation, which had no blocked client on a database that it split.

@@ -6,8 +6,10 @@
 
 **The cause.** An heir had the lines, but could not tell a handover from a crash. So it went by the traces of pushes that other workers had taken, any of which might have expired unseen.
 
-**The fix.** As a primary pauses, it tells its followers which clients have kept their places, and gives them the expiring collections that some have yet to see. If it serves on, it takes that back before its next entry. After a crash there is no such word, and the error stays. This is from format 7.
+**The fix.** As a primary pauses, it tells its followers which clients have kept their places, and gives them the expiring collections that some have yet to see. It commits an empty entry with that word, and hands over only then. If it serves on, it takes the word back before its next entry. This is from format 7.
 
-**The cost.** One more message to each follower in a handover with blocked clients, of about 10 bytes for each.
+**What is left.** After a crash there is no such word, and the error stays. So it does if the catalog takes over a second to record a handover, since the primary then serves on meanwhile.
 
-**The test.** `BlockedThroughSplitsTest.AShortLivedPushThatAnotherTookFailsNoneInAMove`.
+**The cost.** A handover with blocked clients takes one more commit, with about 10 bytes for each of them. A handover of a split's parent waits up to 2 s for the split to end.
+
+**The test.** `BlockedThroughSplitsTest.AShortLivedPushThatAnotherTookFailsNoneInAMove`, and `BlockedAtEachStepOfASplitTest.*`.

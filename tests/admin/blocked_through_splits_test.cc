@@ -121,8 +121,11 @@ TEST_P(BlockedAtEachStepOfASplitTest, NoneFailsIfTheParentIsMovedMeanwhile) {
 
 TEST_P(BlockedAtEachStepOfASplitTest, OneGetsWhatItWasOwedThoughThatHasExpired) {
   Block(far);
-  SplitUntil([](const replication::History&) { return true; });
-  world.RunFor(GetParam() * 10ms);
+  const DbId child = catalog::PartitionId(parent_id, 1);
+  SplitUntil([&](const replication::History&) {
+    return rig.replicas(near, child).Find(child) != nullptr;
+  });
+  world.RunFor(GetParam() * 2ms);
   EXPECT_EQ(Pipe(*producer, {{"MULTI"}, {"RPUSH", key, "1"}, {"PEXPIRE", key, "1"}, {"EXEC"}})[3],
             "[1 1]");
   EXPECT_EQ(workers[0].Receive(), Popped("1"));
