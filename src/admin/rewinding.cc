@@ -1,13 +1,16 @@
 #include "admin/rewinding.h"
 
 #include "admin/admitter.h"
+#include "admin/archive_proof.h"
 #include "admin/archiving.h"
 #include "admin/barrier.h"
 #include "admin/creating_partitions.h"
 #include "admin/erasing.h"
 #include "admin/inheritance.h"
+#include "admin/storing.h"
 #include "admin/waiting.h"
 #include "archive/window.h"
+#include "catalog/forerunners.h"
 #include "catalog/replacing.h"
 #include "control/partition_keeper.h"
 
@@ -79,7 +82,7 @@ class Rewinding {
     const DbId copy = restored.copy.record.id;
     // Or else the loss of the site would now be the loss of the database.
     Result<> decided = (co_await cluster_.Persevere([&] {
-                         return ArchivePresent(cluster_, copy);
+                         return ArchivePresent(cluster_, copy, cluster_.patience() / 2);
                        })).map([](Instant) {});
     if (decided) decided = co_await cluster_.Persevere([&] { return Decide(copy); });
     const bool refused = !decided && decided.error().kind == ErrorKind::kInvalid;
@@ -99,8 +102,10 @@ class Rewinding {
   Task<Result<archive::Routes>> Plan(Instant to) {
     const std::string_view left_out = archive::WhyLeftOut(vault_.settings(), original_);
     Result<Instant> present = Fail(ErrorKind::kInvalid, "{}", left_out);
-    if (left_out.empty())
-      present = co_await cluster_.Persevere([&] { return ArchivePresent(cluster_, original_.id); });
+    if (left_out.empty()) {
+      present = co_await cluster_.Persevere(
+          [&] { return ArchivePresent(cluster_, original_.id, cluster_.patience() / 2); });
+    }
     if (!present) {
       co_return Fail(present.error().kind,
                      "'{}' was not rewound, since its present can't be archived: {}",
@@ -144,8 +149,9 @@ class Rewinding {
     NEAP_CO_LET(Database first, co_await cluster_.catalog().Get(original_.id));
     if (first.archiving.replaced_by == copy) co_return {};
     NEAP_CO_TRY(StillThere(first));
-    // This leaves little to upload while writers wait.
-    NEAP_CO_TRY(co_await ArchivePresent(cluster_, original_.id));
+    // This leaves little to upload and to read back while writers wait.
+    NEAP_CO_TRY(co_await undo_.Try());
+    NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
@@ -181,7 +187,7 @@ class Rewinding {
       NEAP_CO_TRY(co_await cluster_.Call(all[i].config.primary, hold));
       co_return {};
     }));
-    NEAP_CO_LET(const Instant present, co_await ArchivePresent(cluster_, original_.id));
+    NEAP_CO_LET(const Instant present, co_await undo_.Try());
     NEAP_CO_LET(const Partitions now, co_await control::AlignPartitions(
                                           cluster_.runtime(), cluster_.catalog(), original_.id));
     const auto epoch = [](const Database& one) { return one.config.epoch; };
@@ -204,21 +210,45 @@ class Rewinding {
     control::MarkDropped(dropped, cluster_.runtime().WallTime());
     dropped.archiving.state.off_since = std::max(present, first.created) + 1us;
     dropped.archiving.replaced_by = copy;
-    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    const bool claims = cluster_.runtime().format() >= Format::kV7;
+    if (claims) NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy,
+                                 [&](const Database& replacement) -> Result<> {
+                                   NEAP_TRY(check(replacement));
+                                   if (!claims || replacement.archiving.claim ==
+                                                      catalog::NameClaim{first.name, first.version})
+                                     return {};
+                                   return NotYet("the record of {} has just changed", first.name);
+                                 });
+  }
+
+  // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.
+  Task<Result<>> StoreClaim(DbId copy, const Database& dropped,
+                            std::function<Result<>(const Database&)> check) {
+    const auto claim = [&](Database& record) {
+      ClaimName(record, dropped, forerunners_);
+      return check(record);
+    };
+    NEAP_CO_LET(Database claimant, co_await cluster_.catalog().Update(copy, claim));
+    co_return co_await AwaitStored(cluster_, std::move(claimant));
   }
 
   Cluster& cluster_;
   archive::Vault vault_;
   Database original_;
-  std::vector<Database> bearers_;  // It, and those that it has replaced since the moment.
+  ProofOfPresent undo_{cluster_, vault_, original_};
+  std::vector<Database> bearers_;      // It, and those that it has replaced since the moment.
+  std::vector<Database> forerunners_;  // All that it has replaced.
 };
 
 }  // namespace
 
 Task<Result<Rewound>> Rewind(Cluster& cluster, archive::OpenStore open_store, std::string name,
                              Instant to, AskOperator ask) {
+  const Result<Database> last =
+      co_await cluster.Persevere([&] { return cluster.catalog().FindLatest(name); });
+  if (last && last->archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, *last);
   NEAP_CO_LET(Database original, co_await cluster.FindLatest(std::move(name)));
-  if (original.archiving.replaced_by) co_return co_await FinishEarlierRun(cluster, original);
   NEAP_CO_TRY(StillThere(original));
   if (original.origin || original.live_import || original.archiving.replaces ||
       PartitionNumber(original) > 0) {

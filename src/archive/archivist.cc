@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "archive/newest.h"
-#include "base/units.h"
+#include "catalog/forerunners.h"
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
 #include "catalog/replacing.h"
@@ -45,6 +45,7 @@ void Archivist::Start(rpc::Handlers& handlers) {
   handlers.On<FindStrays>(answer);
   handlers.On<TryArchive>(answer);
   handlers.On<CatchUp>(answer);
+  handlers.On<Scrub>(answer);
   handlers.On<CompareMark>(answer);
   handlers.On<HoldWrites>(answer);
   handlers.On<ReleaseWrites>(answer);
@@ -60,7 +61,8 @@ Lag Archivist::lag() const {
     Holding holding = writer.Report();
     const Duration age = holding.behind.value_or(0s);
     lag.oldest_change = std::max(lag.oldest_change, age);
-    lag.behind += age > (2 * settings_->every) + kSlack ? 1 : 0;
+    const bool stuck_unsure = holding.unsure && !holding.trouble.empty();
+    lag.behind += age > (2 * settings_->every) + kSlack || stuck_unsure ? 1 : 0;
     lag.late += writer.late() ? 1 : 0;
     if (lag.trouble.empty()) lag.trouble = std::move(holding.trouble);
   }
@@ -196,7 +198,7 @@ Task<> Archivist::EndAbandonedStops() {
 // In case its command was cut off. A database can't serve once an in-sync replica has erased it.
 Task<Result<>> Archivist::FinishRewind(DbId original) {
   NEAP_CO_LET(catalog::Database first, co_await context_.catalog.Get(original));
-  if (!first.archiving.replaced_by) co_return {};
+  if (!first.archiving.replaced_by) co_return co_await WithdrawClaim(context_.catalog, first);
   NEAP_CO_LET(const auto partitions, co_await ReadPartitions(context_.catalog, std::move(first)));
   for (const catalog::Database& one : partitions) {
     const auto may_serve = [&](const NodeName& host) {
@@ -220,13 +222,24 @@ Task<Result<Instant>> Archivist::Answer(CatchUp request) {
     NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
     NEAP_CO_LET(const Vault vault, Open(settings_.value_or(catalog::Archive{})));
     if (auto outcome = writer->CatchUp(vault, asked, request.to)) co_return *std::move(outcome);
-    if (context_.runtime.Now() - asked >= CatchUp::kLongest) {
-      const std::string trouble = writer->Report().trouble;
-      co_return Fail(ErrorKind::kUnavailable, "{}",
-                     trouble.empty() ? fmt::format("it is uploading, and its host has sent {}",
-                                                   FormatSize(shared_.uplink.uploaded_bytes))
-                                     : trouble);
+    if (const Duration over = context_.runtime.Now() - asked - CatchUp::kLongest; over >= 0s) {
+      const std::string obstacle = writer->Obstacle();
+      if (!obstacle.empty() || over >= request.longer) {
+        co_return Fail(ErrorKind::kUnavailable, "{}",
+                       obstacle.empty() ? "the store is slow to take its log" : obstacle);
+      }
     }
+    co_await io::Sleep(context_.runtime, kCatchUpPause);
+  }
+}
+
+Task<Result<Scrubbed>> Archivist::Answer(Scrub request) {
+  for (const Uptime until = context_.runtime.Now() + Scrub::kLongest;;) {
+    NEAP_CO_LET(Writer* const writer, WriterOf(request.id));
+    NEAP_CO_LET(const Vault vault, OpenVault());
+    Scrubbed scrubbed = writer->Scrub(vault, request.epoch, request.asked);
+    if (scrubbed.whole || context_.runtime.Now() >= until) co_return scrubbed;
+    request = {request.id, scrubbed.epoch, scrubbed.asked};
     co_await io::Sleep(context_.runtime, kCatchUpPause);
   }
 }
