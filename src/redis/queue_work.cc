@@ -14,6 +14,8 @@ constexpr auto kListPops =
 constexpr auto kOtherTakes = std::to_array<std::string_view>(
     {"lmove", "blmove", "rpoplpush", "brpoplpush", "lrem", "zrem", "zpopmin", "zpopmax", "bzpopmin",
      "bzpopmax", "zmpop", "bzmpop"});
+constexpr auto kOtherPops = std::to_array<std::string_view>(
+    {"zpopmin", "zpopmax", "bzpopmin", "bzpopmax", "zmpop", "bzmpop", "spop", "getdel", "hgetdel"});
 constexpr auto kFieldSetters = std::to_array<std::string_view>({"hset", "hmset", "hsetnx"});
 constexpr auto kQueueAdders = std::to_array<std::string_view>(
     {"zadd", "zincrby", "lpush", "rpush", "lpushx", "rpushx", "linsert"});
@@ -119,7 +121,28 @@ std::optional<bool> NamesWorkersKey(Decoder& decoder) {
   return workers;
 }
 
+bool AnyPops(Decoder& decoder, bool in_block) {
+  for (Step step; !decoder.rest().empty();) {
+    decoder.Get(step);
+    if (decoder.failed() || step.args.empty()) return false;
+    if (step.args[0] == kBlockStep && !in_block) {
+      const Bytes block(nullptr, step.args.back());
+      if (Decoder inner(block); AnyPops(inner, /*in_block=*/true)) return true;
+    } else if (const DataCommand* const command = DataCommands().Find(step.args[0])) {
+      const std::string_view name = command->signature.name;
+      if (IsAmong(kListPops, name) || IsAmong(kOtherPops, name)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool HasPop(const Batch& batch) {
+  Decoder decoder(batch.commands);
+  std::ignore = decoder.Take<Header>();
+  return AnyPops(decoder, /*in_block=*/false);
+}
 
 void NoteShortBlock(Call& call) {
   QueueWork* const work = call.transaction.queue_work();

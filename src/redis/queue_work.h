@@ -13,6 +13,9 @@ void NoteShortBlock(Call& call);
 // For a command that stores new data this time, though its signature does not say so.
 void NoteNewData(Call& call);
 
+// Whether one of its commands removes something that only its reply will then have.
+[[nodiscard]] bool HasPop(const Batch& batch);
+
 // By its name, it is one of the lists that Celery's or RQ's workers pop from.
 [[nodiscard]] bool IsJobQueue(std::string_view key);
 // Whether it comes from such a worker, which would exit at an error with the job that it has

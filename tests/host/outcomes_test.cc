@@ -113,6 +113,30 @@ TEST_P(Outcomes, AWorkersPopIsAnsweredAfterALongOutageAndOthersAreNotKeptWaiting
   }
 }
 
+// Bug 21.24. No name shows that its client is a worker.
+TEST_P(Outcomes, AnyPopThatWasDoneIsAnsweredAfterALongOutage) {
+  for (const bool in_block : {false, true}) {
+    Failover story(GetParam());
+    Cluster& cluster = story.cluster;
+    sim::World& world = cluster.world();
+    ASSERT_EQ(story.client.Do({"ZADD", "due", "1", "a"}), "1");
+    const LogIndex before = cluster.replica(0).store().history().last().index;
+    if (in_block) story.client.Send({"MULTI"});
+    story.client.Send({"ZPOPMIN", "due"});
+    if (in_block) story.client.Send({"EXEC"});
+    ASSERT_TRUE(world.RunUntil([&] {
+      return cluster.replica(1).store().history().last().index > before &&
+             cluster.replica(2).store().history().last().index > before;
+    }));
+    world.consensus().SetDown(true);
+    cluster.machine(0).Kill();
+    world.RunFor(30s);
+    world.consensus().SetDown(false);
+    for (int i = 0; in_block && i < 2; ++i) story.client.Receive();
+    EXPECT_EQ(story.client.Receive(), in_block ? "[[a 1]]" : "[a 1]");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
 
 TEST(LongOutage, WorkersOnThePrimarysHostAreAnsweredAfterIt) {
@@ -129,6 +153,19 @@ TEST(LongOutage, WorkersOnThePrimarysHostAreAnsweredAfterIt) {
   for (const std::size_t backup : {1, 2}) cluster.machine(backup).runtime().Resume();
   EXPECT_EQ(rq.Receive(), "1");
   EXPECT_EQ(celery.Receive(), "1");
+}
+
+TEST(LongOutage, SoIsAnyPopThereThatWasLogged) {
+  Failover story(0);
+  Cluster& cluster = story.cluster;
+  ASSERT_EQ(story.client.Do({"SADD", "due", "a"}), "1");
+  cluster.world().consensus().SetDown(true);
+  for (const std::size_t follower : {1, 2}) cluster.machine(follower).runtime().Pause();
+  story.client.Send({"SPOP", "due"});
+  cluster.world().RunFor(30s);
+  cluster.world().consensus().SetDown(false);
+  for (const std::size_t follower : {1, 2}) cluster.machine(follower).runtime().Resume();
+  EXPECT_EQ(story.client.Receive(), "a");
 }
 
 TEST(LongOutage, SoIsOneWhoseBlockCameInOnePiece) {

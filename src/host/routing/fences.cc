@@ -5,7 +5,9 @@
 namespace neap::host {
 
 void KeepingFence::OnLogging() {
-  if (tag_.request == 0 && (from_worker() || (work_ != nullptr && work_->may_hold_job()))) {
+  const bool precious =
+      from_worker() || (work_ != nullptr && (work_->needs_client || work_->may_hold_job()));
+  if (tag_.request == 0 && precious) {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
   if (tag_.request == 0) return;

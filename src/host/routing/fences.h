@@ -21,7 +21,8 @@ inline constexpr std::string_view kClientEnded = "its client has ended";
 // On a primary: keeps a write in order, and has it logged with its result, as that is by then.
 class KeepingFence : public engine::Fence {
  public:
-  // Without a tag it is kept only if it is a worker's, since all would cost too much.
+  // Without a tag it is kept only if it takes something or is a worker's, since all would cost too
+  // much.
   KeepingFence(replication::Replicas& replicas, WriteOrder::Place& place, const std::string& result,
                WriteTag tag = {})
       : replicas_(replicas), place_(place), result_(result), tag_(tag) {}

@@ -88,6 +88,11 @@ Uptime DeadlineOf(const redis::Batch& batch, const redis::Caller* caller, Uptime
   return started + (patient ? replication::KeptResults::kLife : kRequestLimit);
 }
 
+// The client, if its batch has a pop. To give that up could only lose what it has taken.
+const redis::Caller* Popper(const redis::Batch& batch, const redis::Caller* caller) {
+  return caller != nullptr && redis::HasPop(batch) ? caller : nullptr;
+}
+
 Uptime WaitingSince(const redis::Batch& batch, redis::Caller* caller, Uptime started) {
   return batch.writes && caller != nullptr ? caller->waiting_since() : started;
 }
@@ -530,8 +535,8 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     place.Leave();
     if (!attempt && fence.lapsed()) continue;
     if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
-      co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started), attempt,
-                       out);
+      co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started),
+                       Popper(batch, caller), attempt, out);
     }
     co_return attempt;
   }
@@ -539,11 +544,10 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
 
 // For a write that this host logged as the primary of that epoch.
 Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline,
-                       Attempt& attempt, std::string& out) {
+                       const redis::Caller* popper, Attempt& attempt, std::string& out) {
   // This host may have been paused for all of the request's time, and its client be waiting still.
-  const Duration left = std::max(deadline - context_.runtime.Now(), kLastLook);
-  Result<Forwarded> found =
-      co_await io::WithTimeout(context_.runtime, left, FindReply(route, context_.self, epoch, tag));
+  deadline = std::max(deadline, context_.runtime.Now() + kLastLook);
+  Result<Forwarded> found = co_await AwaitReply(route, context_.self, epoch, tag, deadline, popper);
   if (!found) co_return;
   out.append(found->result.view());
   attempt = std::move(found->redirect);
@@ -729,10 +733,10 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
-    if (const Duration left = DeadlineOf(batch, caller, started) - runtime.Now();
-        write && left > 0s) {
-      auto found =
-          co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));
+    const Uptime deadline = DeadlineOf(batch, caller, started);
+    if (const redis::Caller* const popper = Popper(batch, caller);
+        write && (deadline > runtime.Now() || popper != nullptr)) {
+      auto found = co_await AwaitReply(route, host, epoch, write->tag(), deadline, popper);
       if (found) reply = std::move(found);
       if (reply && reply->redirect && redis::HasScript(batch)) co_return DiedWithScript(host);
     }
@@ -757,6 +761,24 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
+}
+
+// As FindReply. After the deadline it goes on for as long as `popper`, if any, is connected.
+Task<Result<Router::Forwarded>> Router::AwaitReply(Route& route, NodeName host, std::uint64_t epoch,
+                                                   WriteTag tag, Uptime deadline,
+                                                   const redis::Caller* popper) {
+  io::Runtime& runtime = context_.runtime;
+  const auto give_up = [&]() -> Task<bool> {
+    co_await io::Sleep(runtime, std::max(deadline - runtime.Now(), 0us));
+    while (popper != nullptr && !popper->ended() && !route.record.dropped) {
+      Rare<"host: a pop waits on for its outcome">();
+      co_await io::Sleep(runtime, redis::kPatrolPause);
+    }
+    co_return false;
+  };
+  Result<Forwarded> found = Fail(ErrorKind::kUnknown, "nobody has said");
+  co_await WhenEither(Await(FindReply(route, std::move(host), epoch, tag), found), give_up());
+  co_return found;
 }
 
 // Gives the reply that `host` owes.

@@ -124,8 +124,10 @@ class Router final : public redis::Backend {
                         Try which, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
-  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline, Attempt& attempt,
-                 std::string& out);
+  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline,
+                 const redis::Caller* popper, Attempt& attempt, std::string& out);
+  Task<Result<Forwarded>> AwaitReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag,
+                                     Uptime deadline, const redis::Caller* popper);
   Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 
   replication::Replicas& replicas_;
