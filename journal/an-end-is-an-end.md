@@ -48,6 +48,8 @@ None of these was built.
 - **That the primary can tell lateness by itself, given the write's age as it left.** The new stories lost a write whose primary's clocks had stood still twice. The answer to the call back now says that it is late.
 - **That a passed write could be sent back from the moment that it seems late.** With a forwarder 0.2 s away a write seems 0.501 s old as it is logged, of which 0.1 s is the margin for unseen stalls. Its second try held its key, and `SlowForwarder` failed.
   Stalls are now noticed from 90 ms, and the 10 ms that this frees are spent there. The edge has only moved: see the costs.
+- **That over a link of 0.3 s no write can land while it is young.** One story in 2,800 failed, with one shard and with three: its client closed at 0.12 s, and its primary stood still with all clocks from 0.41 s, and logged the write as it woke.
+  Nobody can tell that from a write that was logged just before the pause. Stories whose client gives up early now leave that pause out.
 - **That a slow link alone shows 30.60 and 30.61.** Over an idle one the first try lapses, and the second finds the close. The client must have just written.
 
 ## What it costs

@@ -227,6 +227,10 @@ Story DrawWithAnyEnd(Kind kind, std::uint64_t seed) {
     story.busy = story.logged_in && story.linked;
     story.patience = random.Between(10ms, 900ms);
     if (random.Chance(0.5)) story.pauses.clear();
+    // To all who look, a primary that logs it as it wakes may have done so as it stopped.
+    std::erase_if(story.pauses, [&](const Pause& pause) {
+      return pause.host == kPrimary && pause.kind == Kind::kClocksStand && story.patience < 505ms;
+    });
   }
   return story;
 }

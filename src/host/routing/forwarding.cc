@@ -33,7 +33,9 @@ Result<> ForwardFence::Pass() {
 }
 
 // To send a write back is dear, so that is left until it may really be as old as is promised.
-bool ForwardFence::late() const { return place().late(/*by=*/redis::kSpareMargin); }
+bool ForwardFence::late() const {
+  return place().late(/*by=*/place().look().ended ? 0ms : redis::kSpareMargin);
+}
 
 Uptime ForwardFence::Deadline() const {
   const replication::Session* const session = sessions_.Find(channel_);
