@@ -30,7 +30,7 @@ Only a receipt from the program tells the runs apart, and it too leaves a job th
 | an outage of over 5 minutes | `outcome unknown`, or `TRYAGAIN` | Wait without end | No bound on the results that are kept, and a worker on a host that is cut off never moves |
 | `rq worker --burst`, in an outage of over 4 s | the same | Know more of that library's keys | One more special case |
 
-Those replies are true, so they are failed requests, and no wrong answers. They keep a row among the known issues.
+Those replies are true, so they are failed requests, and no wrong answers. The first two [have since been cured](bugs/21.24-jobs-lost-in-a-failover.md#a-pops-result-in-the-log), as long as the pop is in the log.
 
 ## A backup that outlasts a deadline
 

@@ -33,3 +33,26 @@ Redis 7.0.15 does worse. With `appendfsync always`, it was killed between the po
 **Tests.** `Outcomes` and `LostResults` in `host_test`.
 
 [21.110](21.110-a-write-after-a-long-job.md) and [21.111](21.111-a-result-that-was-not-told.md) are what a test of this fix found.
+
+## A pop's result in the log
+
+**Found by.** A test of the admitted limits on real processes, by a model that had not written the code. A worker's connection stayed open while all three replicas restarted, and it got `outcome unknown` for a job that was gone.
+
+**Fix.** Two things were still bounded by time or by memory, though giving up can only lose the job.
+
+- A batch with a pop waits for its outcome for as long as its client is connected (`Router::AwaitReply`). It goes by the command, and needs no name of a library's keys. One that surely was not done still gets `TRYAGAIN` after 4 s.
+- From format 7, the result of a write that takes something, or is a worker's, is part of its entry in the log. A new primary takes those into memory before it flushes, and one whose memory has let a result go looks in its log.
+
+**Purging.** This had been rejected above, since a reply holds what its write removed. But an entry's time is that of the removal, so the log's own bound answers for it. Two things would not be covered, and are left out:
+the result of a blocked client that was served from a key that had since expired, and the archive's copy of the entry.
+
+**Cost.** A popped value is logged twice, and sent to each follower twice with its pop. So is the reply of a script that writes and returns data. An entry takes 32 bytes more of memory.
+A client whose pop is in doubt on a host that is cut off waits there until it closes.
+
+**What is left,** beside a connection that ends:
+
+- The reply is lost, the log is flushed, and only then every replica restarts or 5 minutes pass, all before the client's host can ask. A result that outlasted the flush would outlast a purge too.
+- A reply of over 1 MiB is not kept, nor does a script that pops wait beyond 4 s.
+- The job was delivered, and the worker exits with it at an error for its *next* command: after 5 minutes, after 4 s with `rq worker --burst`, or if every replica restarts just as that command has reached the primary.
+
+**Tests.** `LoggedResults`, `LostResults.AWorkersJobIsEitherGivenToItOrLeftInItsQueue`, `Outcomes.AnyPopThatWasDoneIsAnsweredAfterALongOutage` and `LongOutage.SoIsAnyPopThereThatWasLogged`.

@@ -72,6 +72,7 @@ class WriteOrder {
     [[nodiscard]] DbId db() const { return db_; }
     [[nodiscard]] Uptime late_at() const { return late_at_; }
     [[nodiscard]] const Look& look() const { return look_; }
+    [[nodiscard]] const redis::UsedKeys& used() const { return used_; }
     [[nodiscard]] bool late(Duration by = {}) const {
       return look_.late || order_.runtime_.Now() >= late_at_ - look_.older + by;
     }

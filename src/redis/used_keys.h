@@ -18,6 +18,7 @@ struct UsedKeys {
   Set read;     // By scripts, which may have written nothing for what they found.
   bool script = false;
   bool resumed = false;  // It is a blocked client's later try.
+  bool expired = false;  // That was given something from a key that has expired.
 };
 
 }  // namespace neap::redis

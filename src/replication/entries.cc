@@ -14,7 +14,7 @@ std::size_t SumMemoryBytes(std::span<const Entry> entries) {
 
 std::size_t MemoryBytes(const Entry& entry) {
   constexpr std::size_t kOverheadBytes = 128;
-  return entry.body.size() + kOverheadBytes;
+  return entry.body.size() + entry.result.size() + kOverheadBytes;
 }
 
 Entries::Chunk Entries::Seal(std::vector<Entry> entries) {

@@ -19,12 +19,14 @@ enum class Part : std::uint8_t { kWhole, kLeading, kLast };
 
 struct Entry {
   static constexpr std::size_t kFieldsInV1 = 4;
+  static constexpr std::size_t kFieldsInV6 = 5;
 
   std::uint64_t epoch = 0;
   Instant time{};
   bool is_edit = false;
   Bytes body;  // An encoded engine::Edit, or the engine's writes. If empty, only the time counts.
   Part part = Part::kWhole;
+  Bytes result;  // Of the write that it completes, if that must last: see kept_results.h.
 
   [[nodiscard]] bool has_writes() const { return !is_edit && !body.empty(); }
 };

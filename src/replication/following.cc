@@ -14,7 +14,10 @@ void PartFromReplies(std::vector<Entry>& entries, const std::vector<WriteResult>
   for (const Entry& entry : entries) entry_bytes += entry.body.size();
   for (const WriteResult& result : results) reply_bytes += result.reply.size();
   if (reply_bytes * kEntryBytesPerSpareByte <= entry_bytes) return;
-  for (Entry& entry : entries) entry.body = Bytes(std::string(entry.body.view()));
+  for (Entry& entry : entries) {
+    entry.body = Bytes(std::string(entry.body.view()));
+    if (!entry.result.empty()) entry.result = Bytes(std::string(entry.result.view()));
+  }
 }
 
 }  // namespace

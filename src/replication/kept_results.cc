@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+#include "base/rare.h"
+#include "replication/history.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -13,6 +16,16 @@ constexpr std::size_t kGivenUpBytes = 256 * kKiB;
 std::size_t MemoryOf(const WriteResult& result) {
   constexpr std::size_t kOverheadBytes = 192;
   return kOverheadBytes + result.reply.size();
+}
+
+// Entry::result is the request's number, and then the reply.
+std::optional<WriteResult> ResultAt(const History& history, LogIndex index) {
+  const Bytes& logged = history.at(index).result;
+  if (logged.empty()) return std::nullopt;
+  Decoder decoder(logged);
+  WriteResult result{.request = decoder.Take<std::uint64_t>(), .index = index};
+  result.reply = decoder.Take<Bytes>();
+  return decoder.failed() ? std::nullopt : std::optional(std::move(result));
 }
 
 }  // namespace
@@ -38,9 +51,47 @@ void KeptResults::Take(std::optional<std::vector<WriteResult>> results, LogIndex
   }
 }
 
-void KeptResults::OnEntry(LogIndex index, const Entry& entry) {
+// Only the latest are likely to be awaited, so it takes no more than a part of the host's budget.
+void KeptResults::Recall(const History& history) {
+  std::vector<WriteResult> results;  // Newest first.
+  const auto take_out_after = [&](LogIndex index) {
+    for (; !kept_.empty() && kept_.back().result.index > index; kept_.pop_back()) {
+      Release(kept_.back());
+      results.push_back(std::move(kept_.back().result));
+    }
+  };
+  std::size_t bytes = 0;
+  for (LogIndex index = std::min(history.last().index, complete_after_);
+       index > history.base() && bytes < Budget::kMostBytes / 4; --index) {
+    std::optional<WriteResult> result = ResultAt(history, index);
+    if (!result) continue;
+    take_out_after(index - 1);
+    if (!results.empty() && results.back().index == index) continue;
+    Rare<"replication: a result is recalled from the log">();
+    bytes += MemoryOf(*result);
+    // A copy, or it would keep a whole record of the log in memory.
+    results.push_back({result->request, index, Bytes(std::string(result->reply.view()))});
+  }
+  for (auto next = results.rbegin(); next != results.rend(); ++next) Keep(std::move(*next));
+}
+
+std::optional<WriteResult> KeptResults::FindLogged(const History& history, std::uint64_t request,
+                                                   LogIndex after) {
+  for (LogIndex index = std::max(after, history.base()); index < history.last().index; ++index) {
+    std::optional<WriteResult> result = ResultAt(history, index + 1);
+    if (result && result->request == request) return result;
+  }
+  return std::nullopt;
+}
+
+void KeptResults::OnEntry(LogIndex index, Entry& entry) {
   if (!expected_ || !entry.has_writes() || entry.part == Part::kLeading) return;
   expected_->index = index;
+  if (lasting_) {
+    std::string logged = Encode(expected_->request);
+    Encoder(logged).Put(expected_->reply);
+    entry.result = Bytes(std::move(logged));
+  }
   Keep(std::move(*expected_));
   expected_.reset();
 }

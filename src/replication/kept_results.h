@@ -1,8 +1,9 @@
 // replication/kept_results.h: which forwarded requests the latest entries of a log came from, and
 // what their results were. With these a new primary can answer for the one that died.
 //
-// They travel with the entries, and are kept for a few minutes, only in memory. So they put nothing
-// on a disk that would have to be purged, and a replica that has restarted knows that it has none.
+// They travel with the entries, and are kept in memory for a few minutes. A replica that has
+// restarted knows that it lacks them. But a result that may be the only copy of a job is also part
+// of its entry. It then lasts until that is flushed, and is purged with it.
 #pragma once
 
 #include <boost/container/deque.hpp>
@@ -16,6 +17,8 @@
 #include "replication/entries.h"
 
 namespace neap::replication {
+
+class History;
 
 struct WriteResult {
   std::uint64_t request = 0;  // Random, and never zero.
@@ -55,12 +58,18 @@ class KeptResults : public internal::Linked {
   KeptResults& operator=(const KeptResults&) = delete;
   ~KeptResults() { budget_.used_bytes_ -= memory_bytes_; }
 
-  // On a primary: the next writes to be logged are this request's.
-  void Expect(WriteResult result) { expected_ = std::move(result); }
+  // On a primary: the next writes to be logged are this request's. If it is `lasting`, which
+  // needs format 7, OnEntry adds it to their entry.
+  void Expect(WriteResult result, bool lasting = false) {
+    expected_ = std::move(result);
+    lasting_ = lasting;
+  }
+  // For a new primary, which will soon flush its log: takes in the latest results that are there.
+  void Recall(const History& history);
   // On a backup, for the entries that it has just logged, up to `last`.
   void Take(std::optional<std::vector<WriteResult>> results, LogIndex last);
 
-  void OnEntry(LogIndex index, const Entry& entry);
+  void OnEntry(LogIndex index, Entry& entry);
   void TruncateAfter(LogIndex index);
   // The log has been loaded or replaced.
   void Reset(LogIndex last);
@@ -72,6 +81,9 @@ class KeptResults : public internal::Linked {
                                                                 LogIndex last) const;
   // Among those of the entries after that one. Null if there is none.
   [[nodiscard]] const Kept* Find(std::uint64_t request, LogIndex after) const;
+  // Likewise, among those that are part of their entries.
+  [[nodiscard]] static std::optional<WriteResult> FindLogged(const History& history,
+                                                             std::uint64_t request, LogIndex after);
 
  private:
   using Queue = boost::container::deque<Kept>;  // It allocates nothing until used.
@@ -85,6 +97,7 @@ class KeptResults : public internal::Linked {
   io::Runtime& runtime_;
   Budget& budget_;
   std::optional<WriteResult> expected_;
+  bool lasting_ = false;
   Queue kept_;  // In the log's order.
   std::size_t memory_bytes_ = 0;
   LogIndex complete_after_ = 0;

@@ -67,6 +67,7 @@ Primary::Primary(Context& context, Store& store, const Uptime& lease_over,
 
 Task<> Primary::Start(const Uptime& lease_over) {
   co_await Committed(first_index_);
+  store_.results().Recall(store_.history());
   const bool had_parts = co_await Replay(context_, store_, engine_);
   while (context_.runtime.Now() < lease_over) {
     co_await io::WaitAtMost(context_.runtime, lease_over - context_.runtime.Now(), readiness_);

@@ -81,6 +81,7 @@ LogIndex RecentLog::Read(LogIndex after, LogIndex through, std::size_t limit_byt
       if (bytes >= limit_bytes) return false;
       bytes += MemoryBytes(entry);
       writes.push_back({after = index, entry});
+      writes.back().entry.result = {};  // It has what the entry removed, and no restore needs it.
     }
     return true;
   };

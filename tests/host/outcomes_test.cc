@@ -197,7 +197,7 @@ TEST(LostResults, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   Cluster& cluster = story.cluster;
   cluster.machine(3).network().conditions().latency = {40ms, 40ms};
   const LogIndex before = cluster.replica(0).store().history().committed();
-  story.client.Send({"LPOP", "jobs"});
+  story.client.Send({"LTRIM", "jobs", "1", "-1"});
   while (cluster.replica(0).store().history().committed() == before) cluster.world().RunFor(1ms);
   cluster.CutOff(0);
   for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
@@ -207,6 +207,7 @@ TEST(LostResults, BackupsThatRestartedDoNotSayThatAWriteWasNotDone) {
   EXPECT_EQ(story.client.Do({"LRANGE", "jobs", "0", "-1"}), "[b c]");
 }
 
+// Bug 21.24. If its own host dies, no server can tell whether the reply was read.
 TEST(LostResults, AWorkersJobIsEitherGivenToItOrLeftInItsQueue) {
   enum class Fault { kItsHostDies, kReplicasRestart, kLongOutage };
   for (const Fault fault : {Fault::kItsHostDies, Fault::kReplicasRestart, Fault::kLongOutage}) {
@@ -237,8 +238,75 @@ TEST(LostResults, AWorkersJobIsEitherGivenToItOrLeftInItsQueue) {
     const bool given = story.client.Receive() == "[rq:queue:default a]";
     const std::string left = cluster.Do(1, {"LLEN", "rq:queue:default"});
     ASSERT_THAT(left, testing::AnyOf("0", "1"));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given || left == "1") << "bug 21.24", "bug 21.24");
+    if (fault == Fault::kItsHostDies) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(given || left == "1") << "bug 21.24", "bug 21.24");
+    } else {
+      EXPECT_TRUE(given && left == "0");
+    }
   }
+}
+
+// The pop is done, and its client's host is then cut off.
+struct UntoldPop : Failover {
+  explicit UntoldPop(Duration interval) : Failover(3) {
+    cluster.Change([&](catalog::Database& record) { record.settings.interval = interval; });
+    cluster.world().RunFor(5s);
+    EXPECT_EQ(client.Do({"RPUSH", "due", "precious"}), "1");
+    const LogIndex before = last();
+    client.Send({"LPOP", "due"});
+    EXPECT_TRUE(cluster.world().RunUntil([&] { return last() > before; }));
+    cluster.CutOff(3);
+    cluster.world().RunFor(10s);
+  }
+  LogIndex last() { return cluster.replica(0).store().history().last().index; }
+  void RestartReplicas() {
+    for (const std::size_t host : {0, 1, 2}) cluster.machine(host).Kill();
+    for (const std::size_t host : {0, 1, 2}) cluster.Start(host);
+    EXPECT_TRUE(
+        cluster.world().RunUntil([&] { return !cluster.Do(1, {"DBSIZE"}).starts_with('-'); }));
+  }
+  void Flush() {
+    for (int i = 0; i < 10; ++i) cluster.Do(1, {"SET", "filler", std::string(100'000, 'v')});
+    cluster.world().RunFor(2s);
+  }
+  std::string Reply() {
+    cluster.world().Heal();
+    return client.Receive();
+  }
+};
+
+TEST(LoggedResults, OutlastTheMinutesThatOthersAreKept) {
+  UntoldPop story(24h);
+  story.cluster.world().RunFor(310s);
+  EXPECT_EQ(story.Reply(), "precious");
+}
+
+TEST(LoggedResults, AndAFlushThatFollowsARestart) {
+  UntoldPop story(24h);
+  story.RestartReplicas();
+  story.Flush();
+  EXPECT_EQ(story.Reply(), "precious");
+}
+
+TEST(LoggedResults, ArePurgedWithTheirEntries) {
+  Failover story(3);
+  Cluster& cluster = story.cluster;
+  ASSERT_EQ(story.client.Do({"SET", "k", "prec"}), "OK");
+  // Only its reply has the whole word.
+  ASSERT_EQ(story.client.Do({"EVAL", "return redis.call('GETDEL', 'k') .. 'ious'", "1", "k"}),
+            "precious");
+  EXPECT_THAT(cluster.Search("precious"), testing::SizeIs(3));
+  cluster.world().RunFor(cluster.Record().settings.interval);
+  EXPECT_THAT(cluster.Search("precious"), testing::IsEmpty());
+}
+
+TEST(LoggedResults, DoNotYetOutlastARestartThatFollowsAFlush) {
+  UntoldPop story(24h);
+  story.Flush();
+  story.RestartReplicas();
+  const std::string reply = story.Reply();
+  ASSERT_THAT(reply, testing::AnyOf("precious", HasSubstr("outcome unknown")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply, "precious") << "bug 21.24", "bug 21.24");
 }
 
 // A worker pops a job, and records it just after the primary froze. While it works, another host

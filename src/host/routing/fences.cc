@@ -17,7 +17,10 @@ void KeepingFence::OnLogging() {
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
     result.reply = Bytes(result_.substr(start_));
   }
-  store.results().Expect(std::move(result));
+  // A purge may count on the log to gain nothing that has expired.
+  const bool lasting = precious && !result.reply.empty() && !place_.used().expired &&
+                       replicas_.context().runtime.format() >= Format::kV7;
+  store.results().Expect(std::move(result), lasting);
 }
 
 // Most writes are young, and have not been passed. For them it asks nothing, not even of a socket.

@@ -140,12 +140,16 @@ Task<Result<Outcome>> OutcomeFinder::FindHere(DbId db, WriteTag tag) {
   if (primary == nullptr) co_return moved;
   // As a read, so that its log is the one that counts, and all that it inherited has committed.
   const replication::Store& store = replicas_.Find(db)->store();
-  std::optional<replication::KeptResults::Kept> kept;
+  std::optional<replication::WriteResult> kept;
   bool complete = false;
   const auto look = [&](engine::Transaction& /*transaction*/) -> Task<Result<>> {
     complete = store.results().CompleteAfter(tag.after);
-    if (const auto* const found = store.results().Find(tag.request, tag.after)) kept = *found;
-    if (kept && kept->result.index > store.history().committed()) {
+    if (const auto* const found = store.results().Find(tag.request, tag.after)) {
+      kept = found->result;
+    } else if (!complete) {
+      kept = replication::KeptResults::FindLogged(store.history(), tag.request, tag.after);
+    }
+    if (kept && kept->index > store.history().committed()) {
       co_return Fail(ErrorKind::kUnavailable, "the write has yet to commit");
     }
     co_return {};
@@ -154,8 +158,8 @@ Task<Result<Outcome>> OutcomeFinder::FindHere(DbId db, WriteTag tag) {
   primary = replicas_.PrimaryOf(db);
   if (served != replication::Served::kDone || primary == nullptr) co_return moved;
   if (!kept) co_return Outcome{complete ? kNotDone : kUnknown};
-  if (kept->result.reply.empty()) co_return Outcome{};
-  co_return Outcome{kDone, kept->result.reply};
+  if (kept->reply.empty()) co_return Outcome{};
+  co_return Outcome{kDone, kept->reply};
 }
 
 }  // namespace neap::host

@@ -6,6 +6,7 @@
 #include "base/random.h"
 
 #include "redis/blocking.h"
+#include "redis/used_keys.h"
 
 namespace neap::redis {
 namespace {
@@ -38,6 +39,7 @@ Task<Result<Found>> GetAwaited(Call& call, std::string_view key, Type type, Purp
   }
   if (!value || collections::TypeOf(*value) != type) co_return std::nullopt;
   if (!expired) co_return value;
+  if (call.venue.used != nullptr) call.venue.used->expired = true;
 
   // The members of a large one are soon removed, and a stream may have gained none.
   const bool large = collections::IdOf(*value).has_value();
