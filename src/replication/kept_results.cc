@@ -72,7 +72,7 @@ void KeptResults::Recall(const History& history) {
     // A copy, or it would keep a whole record of the log in memory.
     results.push_back({result->request, index, Bytes(std::string(result->reply.view()))});
   }
-  for (auto next = results.rbegin(); next != results.rend(); ++next) Keep(std::move(*next));
+  for (; !results.empty(); results.pop_back()) Keep(std::move(results.back()));
 }
 
 std::optional<WriteResult> KeptResults::FindLogged(const History& history, std::uint64_t request,

@@ -101,6 +101,14 @@ bool WasPassed(std::string_view obstacle) {
   return obstacle == kPassed || obstacle == kPassedUndeclared || obstacle == kPassedUnseen;
 }
 
+Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller) {
+  if (obstacle == kClientEnded) return caller.Dismiss();
+  // An end that is behind unread input would not show.
+  if (WasPassed(obstacle) && caller.backlogged() && !caller.ended())
+    return Fail(ErrorKind::kUnavailable, "{}", obstacle);
+  return {};
+}
+
 // Over half, so that two requests which have shared the loop are both told to try again.
 constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
 
@@ -751,13 +759,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   }
   if (!reply) co_return Failure(std::move(reply.error()));
   if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
-  if (reply->redirect && caller != nullptr) {
-    const std::string& obstacle = reply->redirect->obstacle;
-    if (obstacle == kClientEnded) co_return caller->Dismiss();
-    // An end that is behind unread input would not show.
-    if (WasPassed(obstacle) && caller->backlogged() && !caller->ended())
-      co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
-  }
+  if (reply->redirect && caller != nullptr)
+    NEAP_CO_TRY(CheckMaySendAgain(reply->redirect->obstacle, *caller));
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
