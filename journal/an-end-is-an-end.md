@@ -50,6 +50,7 @@ None of these was built.
   Stalls are now noticed from 90 ms, and the 10 ms that this frees are spent there. The edge has only moved: see the costs.
 - **That over a link of 0.3 s no write can land while it is young.** One story in 2,800 failed, with one shard and with three: its client closed at 0.12 s, and its primary stood still with all clocks from 0.41 s, and logged the write as it woke.
   Nobody can tell that from a write that was logged just before the pause. Stories whose client gives up early now leave that pause out.
+- **That a second try is only slower.** It counted against `--max-ops` again, so a tenant at half of its limit had writes refused, in `PartitionLimits`. It no longer counts.
 - **That a slow link alone shows 30.60 and 30.61.** Over an idle one the first try lapses, and the second finds the close. The client must have just written.
 
 ## What it costs

@@ -101,6 +101,12 @@ bool WasPassed(std::string_view obstacle) {
   return obstacle == kPassed || obstacle == kPassedUndeclared || obstacle == kPassedUnseen;
 }
 
+// If a write that was sent back counted again, it could be refused for its own first try.
+redis::Batch Counted(redis::Batch batch, bool counts) {
+  if (!counts) batch.operations = 0;
+  return batch;
+}
+
 Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller) {
   if (obstacle == kClientEnded) return caller.Dismiss();
   // An end that is behind unread input would not show.
@@ -460,8 +466,8 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
     NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
-    which = std::max(which,
-                     redirect->obstacle == kPassedUndeclared ? Try::kHoldingEveryKey : Try::kLater);
+    which = std::max(which, WasPassed(redirect->obstacle) ? Try::kSentBack : Try::kLater);
+    if (redirect->obstacle == kPassedUndeclared) which = Try::kHoldingEveryKey;
     // That came from the primary, so there is none to look for.
     if (WasPassed(redirect->obstacle) && context_.runtime.Now() - started < kRequestLimit) continue;
 
@@ -709,8 +715,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       batch.writes ? write.emplace(outcomes_, *channel, caller, since).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call = channel->Call(
-      Forward{way.route->record.id, batch, link->answered(), window, request,
-              batch.writes ? since - last_pong : 0us,
+      Forward{route.record.id, Counted(batch, which < Try::kSentBack), link->answered(), window,
+              request, batch.writes ? since - last_pong : 0us,
               batch.writes && caller != nullptr ? caller->id() : 0, which == Try::kHoldingEveryKey},
       kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.

@@ -99,8 +99,8 @@ class Router final : public redis::Backend {
     std::uint64_t client = 0;   // See redis::Caller.
     bool holds_every_key = false;
   };
-  // The last follows kPassedUndeclared.
-  enum class Try : std::uint8_t { kFirst, kLater, kHoldingEveryKey };
+  // The last two follow one that was passed, and the last kPassedUndeclared.
+  enum class Try : std::uint8_t { kFirst, kLater, kSentBack, kHoldingEveryKey };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
