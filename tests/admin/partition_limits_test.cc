@@ -54,6 +54,13 @@ TEST_F(PartitionLimits, HalfOfThemMayMoveWithNoPause) {
   for (const std::uint32_t hot : {3, 0, 1}) EXPECT_EQ(RunIn(hot, 5, 50), 5 * 500) << hot;
 }
 
+// Bug 31.80. The last piece of a burst finds the least of its ration left.
+TEST_F(PartitionLimits, EvenIfTheyComeInPieces) {
+  CreateWith(0, kPerS);
+  app.network().conditions().split_chance = 0.5;
+  for (const std::uint32_t hot : {3, 0, 1, 2, 3, 0}) EXPECT_EQ(RunIn(hot, 5, 50), 5 * 500) << hot;
+}
+
 TEST_F(PartitionLimits, AllOfThemTogetherGetTheLimitAndNoMore) {
   CreateWith(0, kPerS);
   const Duration start = world.elapsed();

@@ -53,6 +53,7 @@ struct LimitShares::Rate {
   std::uint64_t share_per_s = 0;
   Uptime share_ends = Uptime::min();
   bool pressed = false;  // Some have had to wait since it last asked.
+  Uptime pressed_at;     // The first of those.
   bool futile = false;   // It then got less than it wanted.
   Signal wanted;
   Signal answered;
@@ -124,7 +125,10 @@ Task<Result<Duration>> LimitShares::Spend(const catalog::Database& record,
     const std::uint64_t share = now < rate->share_ends ? rate->share_per_s : by_slots;
     rations_.ChangeRate(id, share, now);
     const Result<Duration> wait = rations_.Spend(id, share, operations, now);
-    if ((!wait || *wait > 0s) && !std::exchange(rate->pressed, true)) rate->wanted.NotifyAll();
+    if ((!wait || *wait > 0s) && !std::exchange(rate->pressed, true)) {
+      rate->pressed_at = now;
+      rate->wanted.NotifyAll();
+    }
     if (wait) co_return wait;
     if (rate->futile || share >= limit || now >= deadline) {
       co_return Fail(wait.error().kind,
@@ -150,10 +154,13 @@ Task<> LimitShares::KeepRate(DbId id, std::shared_ptr<Rate> rate) {
     const std::uint64_t seen = std::max(rate->this_second, rate->last_second);
     std::uint64_t wanted = seen + (seen / 4);
     // Clients that wait for their answers show no more demand than they are allowed.
+    const Uptime needed = rate->pressed ? std::max(rate->pressed_at, asked - kLeastPause) : asked;
     if (std::exchange(rate->pressed, false)) wanted = std::max(wanted, 2 * rate->share_per_s);
     const Result<std::uint64_t> share = co_await AskFirst(AskForRate{id, limit, wanted});
     rate->futile = !share || *share < wanted;
     if (share && limit == rate->limit_per_s) {
+      // The pause between two questions must not cost the tenant a part of its limit.
+      if (*share > rate->share_per_s && needed < asked) rations_.ChangeRate(id, *share, needed);
       rate->share_per_s = std::max<std::uint64_t>(*share, 1);
       rate->share_ends = asked + Demands::kLease;
     }
