@@ -118,7 +118,8 @@ Task<Result<>> PointAt(Cluster& cluster, ClusterSettings& settings, catalog::Arc
     next.id = is_new ? cluster.runtime().random().Next() : earlier->id;
     std::erase_if(former, is_there);
   }
-  if (!stays || next.state.off_since) next.state = {.resumed = next.state.resumed + 1};
+  // A new series has every primary begin again from what the store lists.
+  if (!stays || emptied || next.state.off_since) next.state = {.resumed = next.state.resumed + 1};
   next.store = std::move(store);
   next.key = std::move(key);
   // A new label would let an empty mount point pass for an archive that has been erased.
@@ -137,6 +138,7 @@ void AddListing(Holding& holding, Holding listed, bool is_archived) {
     listed.purged_through = std::min(listed.purged_through, *listed.newest);
   if (holding.behind) {
     listed.behind = holding.behind;
+    listed.unsure = holding.unsure;
     listed.purged_through = std::min(listed.purged_through, holding.purged_through);
     if (listed.trouble.empty()) listed.trouble = holding.trouble;
   }
@@ -335,11 +337,12 @@ Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name) {
   });
 }
 
-Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first) {
+Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first, Duration longer) {
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(first));
   if (record.dropped) co_return Fail(ErrorKind::kNotFound, "'{}' has been dropped", record.name);
-  co_return co_await cluster.Call(record.config.primary, archive::CatchUp{first},
-                                  archive::CatchUp::kLongest + kQuickCall);
+  if (cluster.runtime().format() < Format::kV7) longer = {};
+  co_return co_await cluster.Call(record.config.primary, archive::CatchUp{first, {}, longer},
+                                  archive::CatchUp::kLongest + longer + kQuickCall);
 }
 
 Task<> ArchiveLastWrites(Cluster& cluster, DbId first) {

@@ -152,8 +152,17 @@ Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
     NEAP_CO_LET(Bytes note, co_await contents());
     co_return co_await PutAt(path, std::move(note));
   }
+  bool swept = false;
   co_return co_await Retry([&]() -> Task<Result<>> {
+    // A folder that has been erased should not get even a reservation again.
+    if (swept) NEAP_CO_TRY(co_await contents());
     NEAP_CO_LET(const auto reservation, co_await Store().Reserve(path));
+    // A folder that was unmounted since the last check has taken the reservation on the host's
+    // disk.
+    if (settings_.store.url.starts_with('/')) {
+      const Result<> label = co_await CheckLabel();
+      if (!label) co_return Fail(ErrorKind::kInvalid, "{}", label.error().message);
+    }
     NEAP_CO_LET(Bytes bytes, co_await contents());
     if (!reservation) {
       NEAP_CO_LET(const Bytes stored, co_await GetAt(path));
@@ -162,8 +171,8 @@ Task<Result<>> Vault::Put(DbId db, std::string name, Produce contents) const {
     }
     NEAP_CO_LET(bytes, co_await Seal(path, std::move(bytes)));
     Result<> filled = co_await Store().Fill(path, *reservation, std::move(bytes));
-    if (!filled && filled.error().kind == ErrorKind::kNotFound)
-      filled.error().kind = ErrorKind::kUnavailable;
+    swept = !filled && filled.error().kind == ErrorKind::kNotFound;
+    if (swept) filled.error().kind = ErrorKind::kUnavailable;
     co_return filled;
   });
 }
@@ -178,6 +187,18 @@ Task<Result<>> Vault::PutDrop(DbId db, Drop drop) const {
 
 Task<Result<Bytes>> Vault::Get(DbId db, std::string_view name) const {
   return GetAt(fmt::format("{}/{}", FolderOf(db), name));
+}
+
+Task<Result<Bytes>> Vault::GetPart(DbId db, PartName name) const {
+  const Result<Bytes> named = co_await Get(db, ToString(name));
+  if (named || named.error().kind != ErrorKind::kDamaged) co_return named;
+  NEAP_CO_LET(const Contents contents, co_await List(db));
+  for (const PartName& other : contents.parts) {
+    if (other.file != name.file || other.number != name.number || other == name) continue;
+    const Result<Bytes> copy = co_await Get(db, ToString(other));
+    if (copy || copy.error().kind != ErrorKind::kDamaged) co_return copy;
+  }
+  co_return named;
 }
 
 template <class Object>

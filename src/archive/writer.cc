@@ -5,9 +5,8 @@
 
 #include <algorithm>
 
-#include "archive/chain.h"
+#include "archive/listed.h"
 #include "archive/newest.h"
-#include "archive/salvage_entry.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 
@@ -26,74 +25,30 @@ constexpr int kLabelsPerWindow = 4;
 constexpr double kShareOfEvery = 0.75;
 // A restore fetches each segment since the last snapshot.
 constexpr std::size_t kMostSegments = 512;
+// One that the store has lost spoils all that follow. So a sweep looks for them after this many,
+// and after one more for each so many objects that it must list.
+constexpr std::uint64_t kSegmentsPerSweep = 8;
+constexpr std::uint64_t kObjectsPerSegment = 200;
+// For so long a loss is reported, though it has been mended.
+constexpr Duration kLossIsNews = 1h;
 
 Instant FloorOf(const engine::Manifest& manifest) {
   return engine::PurgedThrough(manifest).value_or(Instant::max());
 }
 
-// Of all that a restore would bring back.
+// These two are of all that a restore would bring back.
+std::uint64_t Digest(const catalog::Database& record) {
+  return Checksum(record.name + Encode(record.settings) + Encode(record.passwords) +
+                  Encode(record.wanted.size()) + Encode(record.live_import.has_value()));
+}
+
 std::uint64_t Digest(const engine::Manifest& manifest, const catalog::Database& record) {
-  return Checksum(Encode(engine::Files(manifest)) + Encode(FloorOf(manifest)) + record.name +
-                  Encode(record.settings) + Encode(record.passwords) +
-                  Encode(record.wanted.size()) + Encode(record.live_import.has_value()) +
-                  Encode(CountSlots(manifest, record)));
+  return Checksum(Encode(engine::Files(manifest)) + Encode(FloorOf(manifest)) +
+                  Encode(Digest(record)) + Encode(CountSlots(manifest, record)));
 }
 
 std::uint64_t Digest(const Snapshot& snapshot) {
   return Digest(snapshot.image.manifest, snapshot.record);
-}
-
-bool HasItsParts(const Snapshot& snapshot, const Contents& contents) {
-  const std::vector<FileInfo> files = engine::Files(snapshot.image.manifest);
-  for (std::size_t i = 0; i < files.size(); ++i) {
-    for (PartName part{snapshot.stamps[i], files[i].id}; part.number < CountParts(files[i]);
-         ++part.number) {
-      if (!std::ranges::binary_search(contents.parts, part)) return false;
-    }
-  }
-  return true;
-}
-
-// Whether anything was uploaded for a later snapshot than the newest.
-bool HasUnfinishedSnapshot(const Contents& contents) {
-  const auto later = [&](const auto& object) {
-    return object.stamp.position > contents.snapshots.back().stamp.position;
-  };
-  return std::ranges::any_of(contents.parts, later) ||
-         std::ranges::any_of(contents.drafts,
-                             [&](const Draft& draft) { return !draft.of_log && later(draft); });
-}
-
-// Of the log since the newest snapshot.
-Instant LogFloor(const Contents& contents) {
-  Instant floor = Instant::max();
-  const auto add = [&](const Stamp& stamp) {
-    if (stamp.position >= contents.snapshots.back().stamp.position)
-      floor = std::min(floor, stamp.floor);
-  };
-  for (const SegmentName& segment : contents.segments) add(segment.stamp);
-  for (const Draft& draft : contents.drafts) {
-    if (draft.of_log) add(draft.stamp);
-  }
-  return floor;
-}
-
-Shipper::End EndOf(const Contents& contents) {
-  const SnapshotName& newest = contents.snapshots.back();
-  const std::vector<SegmentName> log = LogAfter(contents, newest);
-  if (log.empty()) return {newest.stamp.position, newest.stamp.position.index, ToString(newest)};
-  return {log.back().end, log.back().end.index, ToString(log.back())};
-}
-
-// Whether the store's log may go on from its end. An earlier primary may have ended it for good.
-Task<Result<bool>> MayGoOn(const Vault& vault, DbId id, const Contents& contents) {
-  const std::vector<SegmentName> log = LogAfter(contents, contents.snapshots.back());
-  if (log.empty()) co_return true;
-  const Result<Segment> last = co_await vault.GetSegment(id, log.back());
-  if (!last && last.error().kind == ErrorKind::kDamaged) co_return false;
-  if (!last) co_return Failure(last.error());
-  co_return last->writes.empty() ||
-      !IsOfSalvage(last->writes.back().entry, last->record.settings.hidden_family());
 }
 
 void Note(std::optional<Uptime>& since, bool is_so, Uptime now) {
@@ -113,9 +68,11 @@ Writer::Writer(Writers& shared, std::shared_ptr<replication::Replica> replica,
       holding_{record().id},
       shipped_passwords_(record().passwords),
       all_arrived_(runtime_.Now() + kLatestArrival),
-      uploader_(shared.uplink, replica_->context().files, holding_.id),
+      uploader_(shared.uplink, replica_->context().files, holding_.id,
+                [this] { return shipper_.Confirm(); }),
       shipper_(shared.uplink, shared.image_of, *replica_, terms_.series),
       marker_(*replica_, terms_.series),
+      scrubber_(runtime_, shared.scrubs, holding_.id, epoch_),
       hold_(*replica_) {}
 
 bool Writer::Fits(const catalog::Archive& archive) const {
@@ -129,7 +86,7 @@ Instant Writer::TimeOfDay() const {
   return replica_->store().setback().TimeOfDay(database_time);
 }
 
-bool Writer::Based() const {
+bool Writer::Chained() const {
   return base_ && shipper_.end() != nullptr && base_->chain == shipper_.chain() &&
          base_->slots == CountSlots(history().manifest(), record());
 }
@@ -152,18 +109,34 @@ Holding Writer::Report() const {
     report.purged_through = std::min(report.purged_through, kept->oldest);
   report.purged_through = std::min(report.purged_through, shipper_.tally().floor);
   Duration behind{};
-  for (const std::optional<Uptime>& since : {Based() ? unshipped_ : changed_, unmarked_}) {
+  for (const std::optional<Uptime>& since :
+       {Based() ? unshipped_ : changed_, unmarked_, unrecorded_}) {
     if (since) behind = std::max(behind, runtime_.Now() - *since + 1us);
   }
   report.behind = behind;
-  for (const Duty* duty : {&marking_, &shipping_, &snapshots_}) {
-    if (!duty->trouble.empty()) report.trouble = duty->trouble;
-  }
+  report.unsure = !listed_ || (record().partition && holding_.marked && !marked_);
+  if (std::string failure = WhyFailing(); !failure.empty()) report.trouble = std::move(failure);
+  if (report.trouble.empty()) report.trouble = scrubber_.trouble();
+  if (report.trouble.empty()) report.trouble = scrubber_.LossSince(runtime_.Now() - kLossIsNews);
   return report;
+}
+
+std::string Writer::WhyFailing() const {
+  for (const Duty* duty : {&snapshots_, &shipping_, &marking_}) {
+    if (!duty->trouble.empty()) return duty->trouble;
+  }
+  return "";
+}
+
+std::string Writer::Obstacle() const {
+  if (std::string failure = WhyFailing(); !failure.empty()) return failure;
+  if (Based() && clean_.floor >= record().archiving.erase_before) return "";
+  return fmt::format("it is uploading, and has sent {} parts of files", uploader_.parts_uploaded());
 }
 
 void Writer::Review(const Vault& vault) {
   replication::Primary& primary = *replica_->primary();
+  NoteFlaws();
   NoteChanges();
   if (!primary.serving()) return uploader_.LetGo();
   const Instant database_time = primary.Now();
@@ -188,6 +161,10 @@ void Writer::Review(const Vault& vault) {
   if (record().partitioning && record().partitioning->created && Based() && Ready(marking_) &&
       (Elapsed(marking_, between_marks / 2) || mark_hurried_ > marking_.done))
     marking_.scope.Spawn(UpdateMark(vault));
+  if (Based()) {
+    scrubber_.Review(vault, record().settings.interval,
+                     {archived_.position, shipper_.end()->position, marker_.newest()});
+  }
   if (!Ready(snapshots_)) return;
   const bool sweep = SweepIsDue(terms, now);
   const bool snapshot = listed_ && SnapshotIsDue(every, database_time);
@@ -195,11 +172,25 @@ void Writer::Review(const Vault& vault) {
     snapshots_.scope.Spawn(Work(vault, sweep ? std::optional(now) : std::nullopt, snapshot));
 }
 
+Uptime Writer::UptimeAt(Instant time) const {
+  return runtime_.Now() - std::max(TimeOfDay() - time, Duration::zero());
+}
+
+std::optional<Uptime> Writer::FirstWriteAfter(LogIndex index) const {
+  const replication::RecentLog& log = replica_->store().recent();
+  if (!log.Reaches(index) || index > history().last().index) return std::nullopt;
+  std::vector<replication::LoggedWrite> first;
+  log.Read(index, history().last().index, 1, first);
+  if (first.empty()) return std::nullopt;
+  return UptimeAt(replica_->store().setback().TimeOfDay(first.front().entry.time));
+}
+
 void Writer::NoteChanges() {
   const engine::Manifest& manifest = history().manifest();
   if (const std::pair version(manifest.edits, record().version); digested_ != version) {
     digested_ = version;
     digest_ = Digest(manifest, record());
+    record_digest_ = Digest(record());
     floor_ = FloorOf(manifest);
   }
   const Uptime now = runtime_.Now();
@@ -213,7 +204,16 @@ void Writer::NoteChanges() {
        now);
   if (!Based() && unshipped_) changed_ = std::min(changed_, unshipped_);
   Note(unshipped_, shipper_.end() != nullptr && last_write > shipped(), now);
+  Note(unrecorded_, record_digest_ != stored_record_digest_, now);
   Note(unmarked_, record().partition && (!marked_ || last_write > marked_->index), now);
+}
+
+void Writer::NoteFlaws() {
+  const Scrubber::Flaw flaw = scrubber_.TakeFlaw();
+  if (flaw == Scrubber::Flaw::kInChain) ++flaws_;
+  if (flaw != Scrubber::Flaw::kInMark) return;
+  marker_.ForgetNewest();
+  mark_hurried_ = runtime_.Now();
 }
 
 // No purge and no write may wait for the store.
@@ -233,6 +233,9 @@ bool Writer::Elapsed(const Duty& duty, Duration gap) const {
 
 bool Writer::SweepIsDue(const Terms& terms, Instant now) const {
   if (!listed_ || terms != terms_ || (sweep_again_ && *sweep_again_ <= runtime_.Now())) return true;
+  if (flaws_swept_ != flaws_ || shipper_.segments_shipped() - segments_swept_ >=
+                                    kSegmentsPerSweep + (holding_.objects / kObjectsPerSegment))
+    return true;
   // What is to be erased stays until a mark has passed a clean snapshot.
   if (marked_ != marked_at_sweep_ && holding_.purged_through < terms.erase_before &&
       archived_.floor >= terms.erase_before)
@@ -255,6 +258,9 @@ bool Writer::SnapshotIsDue(Duration every, Instant database_time) const {
 bool Writer::LogIsDue(Duration every) const {
   if (shipper_.end() == nullptr) return false;
   if (hurried_ > shipping_.done || shipped_passwords_ != record().passwords) return true;
+  // After a restart, only the log can show that a flush which changed no file had no writes.
+  if (!changed_ && history().manifest().flushed_index > shipped() && Elapsed(shipping_, every))
+    return true;
   // Writes that have been flushed take memory only for this.
   const auto* const kept = replica_->store().recent().oldest();
   return unshipped_ && (Elapsed(shipping_, Scale(every, kShareOfEvery)) ||
@@ -278,6 +284,8 @@ void Writer::Conclude(Duty& duty, const Result<>& done, Duration every) {
 Task<> Writer::ShipLog(Vault vault) {
   const Result<> done = co_await ShipPresent(vault);
   all_arrived_ = runtime_.Now() + kLatestArrival;
+  // A store that has lost its label may have lost anything.
+  if (!done && done.error().kind == ErrorKind::kDamaged) sweep_again_ = runtime_.Now();
   Conclude(shipping_, done, vault.settings().every);
 }
 
@@ -295,10 +303,12 @@ Task<Result<>> Writer::ShipPresent(const Vault& vault) {
   const LogIndex last = history().last().index;
   if (last == shipped()) co_return Deposed();
   auto passwords = record().passwords;
+  const std::uint64_t record_digest = Digest(record());
   NEAP_CO_TRY(co_await shipper_.Ship(vault, last, moment));
   if (shipped() != last) co_return {};
   shipping_.done = unshipped_ = began;
   shipped_passwords_ = std::move(passwords);
+  stored_record_digest_ = record_digest;
   if (Based()) holding_.newest = moment;
   NoteChanges();
   co_return {};
@@ -312,6 +322,8 @@ Task<> Writer::UpdateMark(Vault vault) {
     holding_.marked = *moment;
     if (!holding_.first_marked) holding_.first_marked = *moment;
   }
+  // Someone is waiting, and the partition that was not ready may be so by the next try.
+  if (mark_hurried_ > runtime_.Now() - CatchUp::kLongest) marking_.rest = {};
   Conclude(marking_, moment.map([](Instant) {}), vault.settings().every);
 }
 
@@ -336,8 +348,33 @@ std::optional<Result<Instant>> Writer::CatchUp(const Vault& vault, Uptime asked,
   return std::nullopt;
 }
 
+Scrubbed Writer::Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked) {
+  if (epoch != epoch_ || asked > runtime_.Now()) {
+    asked = runtime_.Now();
+    snapshots_.rest_until = {};
+  }
+  scrubber_.Hurry(asked);
+  Review(vault);
+  return {.epoch = epoch_,
+          .asked = asked,
+          .whole = Based() && scrubber_.PassedSince(asked),
+          .progress = scrubber_.objects_read() + (Based() ? 0 : uploader_.parts_uploaded()),
+          .flaws = scrubber_.flaws(),
+          .loss = scrubber_.LossSince(asked),
+          .trouble = Report().trouble};
+}
+
 Result<bool> Writer::CompareMark(std::optional<replication::Position> marked) {
-  if (std::exchange(marked_, marked) != marked) unmarked_.reset();
+  // A mark is stored long after it is cut, if the store is slow.
+  if (std::exchange(marked_, marked) != marked && marked) {
+    if (const std::optional<Uptime> first = FirstWriteAfter(marked->index)) {
+      unmarked_ = first;
+    } else if (cut_ && cut_->first == marked) {
+      unmarked_ = cut_->second;
+    } else if (holding_.marked) {
+      unmarked_ = UptimeAt(*holding_.marked);
+    }
+  }
   NoteChanges();
   if (!Based()) return Fail(ErrorKind::kUnavailable, "it has yet to upload a snapshot");
   if (!replica_->primary()->serving()) return Deposed();
@@ -348,6 +385,7 @@ Result<Held> Writer::Release(std::uint64_t caller) {
   const bool held = hold_.Holds(caller);
   hold_.Release(caller);
   if (!held) return Fail(ErrorKind::kUnavailable, "it could not hold its writes for long enough");
+  cut_ = {history().last(), runtime_.Now()};
   return Held{TimeOfDay(), history().last(), CountSlots(history().manifest(), record())};
 }
 
@@ -373,9 +411,13 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   const Terms terms = TermsOf(vault.settings(), record());
   const Uptime began = runtime_.Now();
   const std::optional<replication::Position> marked = marked_;
-  const replication::Position stored = Based() ? shipper_.end()->position : replication::Position{};
+  const replication::Position stored =
+      Chained() ? shipper_.end()->position : replication::Position{};
+  const Stamp known = archived_;
+  const std::uint64_t flaws = flaws_;
+  const std::uint64_t segments = shipper_.segments_shipped();
   NEAP_CO_LET(Swept swept, co_await Sweep(vault, holding_.id, terms, now));
-  const Contents& contents = swept.contents;
+  Contents& contents = swept.contents;
   std::optional<Snapshot> newest;
   if (!contents.snapshots.empty()) {
     archived_ = contents.snapshots.back().stamp;
@@ -387,18 +429,38 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
     if (got && archived_.series == terms.series) newest = *std::move(got);
     shipper_.tally().floor = std::min(shipper_.tally().floor, LogFloor(contents));
   }
+  scrubber_.Strike(contents);
+  const std::string_view lost = WhatIsLost(contents, newest, terms.series, known, stored);
+  if (newest && EndOf(contents).position < stored) NEAP_CO_TRY(co_await ShipAgain(vault, contents));
   bool resumes = newest && !listed_;
   if (resumes && replica_->store().recent().Has(EndOf(contents).position)) {
     NEAP_CO_LET(resumes, co_await MayGoOn(vault, holding_.id, contents));
   }
   if (!Fits(vault.settings())) co_return {};
   archived_digest_.reset();
-  if (newest && HasItsParts(*newest, contents) && EndOf(contents).position >= stored) {
+  if (newest && lost.empty() && EndOf(contents).position >= stored) {
     if (!HasUnfinishedSnapshot(contents)) archived_digest_ = Digest(*newest);
     if (resumes) Resume(contents, *newest);
   } else {
     base_.reset();
   }
+  // What an earlier primary left unarchived is as old as it was then.
+  if (!listed_ && newest) {
+    stored_record_digest_ = Digest(newest->record);
+    if (Chained()) {
+      unshipped_ = FirstWriteAfter(shipped());
+    } else if (swept.holding.newest) {
+      changed_ = UptimeAt(*swept.holding.newest);
+    }
+  }
+  if (!lost.empty()) {
+    // The scrubber may have named the object.
+    if (flaws == flaws_swept_ || scrubber_.LossSince(last_sweep_).empty())
+      scrubber_.NoteLoss(fmt::format("{} in {}", lost, vault.UrlOf(holding_.id)));
+    swept.holding.newest.reset();
+  }
+  flaws_swept_ = flaws;
+  segments_swept_ = segments;
   uploader_.Adopt(contents, terms.series,
                   newest ? engine::Files(newest->image.manifest) : std::vector<FileInfo>{});
   // The log and the marks have gone on meanwhile.
@@ -407,12 +469,24 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
   holding_ = std::move(swept.holding);
   terms_ = terms;
   listed_ = true;
+  NoteChanges();
   last_sweep_ = began;
   marked_at_sweep_ = marked;
   doubt_ = holding_.trouble.empty() ? 0s : std::min((2 * doubt_) + kLeastGap, kLatestArrival);
   sweep_again_.reset();
   if (began < all_arrived_) sweep_again_ = all_arrived_;
   if (doubt_ > 0s) sweep_again_ = began + doubt_;
+  co_return {};
+}
+
+// Bridges a hole in the store's log, if this replica still has every write since.
+Task<Result<>> Writer::ShipAgain(const Vault& vault, const Contents& contents) {
+  NEAP_CO_LET(const bool may, co_await MayGoOn(vault, holding_.id, contents));
+  const Semaphore::Permit turn = co_await shipper_.AwaitTurn();
+  const replication::RecentLog& log = replica_->store().recent();
+  Shipper::End end = EndOf(contents);
+  if (may && Fits(vault.settings()) && log.Has(end.position) && log.Reaches(end.index))
+    shipper_.Begin(std::move(end));
   co_return {};
 }
 
@@ -423,9 +497,11 @@ void Writer::Resume(const Contents& contents, const Snapshot& newest) {
   const engine::Manifest& archived = newest.image.manifest;
   Shipper::End end = EndOf(contents);
   if (!log.Has(end.position) || !log.Reaches(end.index)) {
-    // A restart has made it forget. But a flush of any write would have left other files.
+    // A restart has made it forget. Unchanged files show that this is the same log, but not that
+    // nothing was written: what is deleted before its flush leaves no file.
     const std::vector<FileInfo> files = engine::Files(manifest);
     if (LogFloor(contents) != Instant::max() || files != engine::Files(archived) ||
+        manifest.flushed_index > end.index ||
         (files.empty() && manifest.flushed_index != archived.flushed_index))
       return;
     end.index = manifest.flushed_index;
@@ -461,6 +537,7 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
   Snapshot snapshot;
   SnapshotName name;
   NEAP_CO_TRY(co_await Take(taken, snapshot, name));
+  const Uptime taken_at = runtime_.Now();
   const replication::Position position = name.stamp.position;
   holding_.purged_through = std::min(holding_.purged_through, name.stamp.floor);
 
@@ -497,6 +574,8 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
     }
   }
   const auto encode = [&]() -> Task<Result<Bytes>> {
+    // A successor that had not seen it would go on from the last, and this would hide its log.
+    NEAP_CO_TRY(co_await shipper_.Confirm());
     if (record().dropped) co_return Fail(ErrorKind::kNotFound, "it was dropped");
     co_return Bytes(Encode(snapshot));
   };
@@ -505,8 +584,10 @@ Task<Result<>> Writer::WriteSnapshot(const Vault& vault) {
   std::move(unless_stored).Cancel();
 
   if (holding_.purged_through < terms_.erase_before) sweep_again_ = began;
-  if (!Based()) base_ = {chain, position, CountSlots(snapshot.image.manifest, snapshot.record)};
+  scrubber_.SampleShared(snapshot, name.stamp);
+  if (!Chained()) base_ = {chain, position, CountSlots(snapshot.image.manifest, snapshot.record)};
   archived_digest_ = Digest(snapshot);
+  if (shipping_.done < taken_at) stored_record_digest_ = Digest(snapshot.record);
   archived_ = name.stamp;
   archived_at_ = name.moment;
   changed_ = snapshots_.done = began;

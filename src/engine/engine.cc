@@ -21,6 +21,7 @@
 #include "engine/memtable.h"
 #include "engine/old_top.h"
 #include "engine/orphans.h"
+#include "engine/outbox_mark.h"
 #include "engine/owned_slots.h"
 #include "engine/quota.h"
 #include "engine/range_load.h"
@@ -152,6 +153,7 @@ struct Engine::Parts {
   Census census{context, memtables, tree, accesses, writers};
   internal::LinkedList<Attempt> attempts;
   Sleepers sleepers{context.shared.runtime};
+  std::optional<LinesUpdate> ceded_lines;
   Scope absorbing;
 };
 
@@ -163,13 +165,9 @@ Engine::~Engine() = default;
 
 void Engine::InheritTurns(std::string_view writes) { parts_->sleepers.Inherit(writes); }
 
-void Engine::TakeUpLines(LinesCopy& copy) {
-  const bool first = parts_->context.journal.last().epoch <= 1 && !parts_->sleepers.has_waiters();
-  if (first) copy.SetClient(Lines::kAbsentees, nullptr);
-  parts_->sleepers.TakeUp(copy);
-}
+void Engine::TakeUpLines(LinesCopy& copy) { parts_->sleepers.TakeUp(copy); }
 
-void Engine::PutDownLines() { parts_->sleepers.PutDown(); }
+void Engine::PutDownLines() { parts_->sleepers.PutDown(!parts_->memtables.behind()); }
 
 std::shared_ptr<Memtable> Engine::NewMemtable() const { return parts_->memtables.NewMemtable(); }
 
@@ -202,6 +200,7 @@ void Engine::Start() {
   parts_->dead_space.Start();
   parts_->cessions.OnSettings();
   context.on_dead_keys = std::bind_front(&DeadSpace::OnDeadKeys, &parts_->dead_space);
+  if (context.slots() != nullptr && context.shared.on_outbox) context.shared.on_outbox(context.db);
 }
 
 void Engine::StartFlushing() { parts_->flusher.Start(); }
@@ -217,7 +216,10 @@ void Engine::OnEdit(const Edit& edit) {
   parts.census.YieldToPurge();
   if (edit.cession || edit.shared_through) {
     parts.census.OnSlotsChanged();
-    parts.sleepers.EndVigils();
+    // The lines have yet to hear of an entry that the memtable is still taking in.
+    const bool known = edit.cession && !parts.memtables.behind();
+    parts.ceded_lines = known ? parts.sleepers.LinesIn(edit.cession->slots) : std::nullopt;
+    parts.sleepers.RecallAll();
   }
   if (edit.schedule) parts.agenda.OnSchedule();
   if (edit.flushed_index) {
@@ -431,6 +433,10 @@ LogIndex Engine::Parts::Append(Attempt& attempt) {
   const LogIndex index = journal.Append(writes);
   if (attempt.Backdated()) context.backdated_index = index;
   attempt.meter().Logged(writes.size());
+  if (context.slots() != nullptr && context.shared.on_outbox &&
+      AddsToOutbox(writes.view(), attempt.hidden_family())) {
+    context.shared.on_outbox(context.db);
+  }
   std::string_view rest = writes.view();
   std::ignore = TakeWrites(rest);
   if (rest.empty()) {
@@ -499,6 +505,8 @@ Task<Result<Snapshot>> Engine::Cede(Cession cession) {
 }
 
 bool Engine::ceding() const { return parts_->context.manifest.cession.has_value(); }
+
+std::optional<LinesUpdate> Engine::ceded_lines() const { return parts_->ceded_lines; }
 
 Task<Semaphore::Permit> Engine::HoldWrites() { co_return co_await parts_->writers.Acquire(); }
 

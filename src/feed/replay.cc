@@ -46,8 +46,44 @@ void PutFieldsLast(std::vector<std::string_view>& args) {
     std::rotate(fields, fields + 2 + (count * words_each), args.end());
 }
 
-// A source passes on such a command, and not what it found first or how it broke ties.
+// Gives a time to live as the moment at which it ends, as Redis 7 does. `end` holds the new word.
+// It fails while the clocks can't tell when a life starts.
+Result<> CountLifeFromSource(const redis::Call& call, Duration ago,
+                             std::vector<std::string_view>& args, std::string& end) {
+  Result<> outcome;
+  const auto convert = [&](std::size_t index, bool seconds) {
+    const std::int64_t unit_ms = seconds ? 1000 : 1;
+    const std::int64_t life =
+        index < args.size() ? redis::ParseInteger(args[index]).value_or(0) : 0;
+    if (life <= 0) return false;
+    const Result<engine::Expiry> start = call.LifeStart();
+    if (!start) outcome = Failure(start.error());
+    const std::int64_t ran_ms = start ? (start->time_since_epoch() - ago) / 1ms : 0;
+    if (!start || life > (INT64_MAX - std::max<std::int64_t>(ran_ms, 0)) / unit_ms) return false;
+    args[index] = end = std::to_string(ran_ms + (life * unit_ms));
+    return true;
+  };
+  if (IsAny(args[0], {"expire", "pexpire"})) {
+    if (convert(2, IsWord(args[0], "expire"))) args[0] = "PEXPIREAT";
+  } else if (IsAny(args[0], {"setex", "psetex"})) {
+    if (args.size() == 4 && convert(2, IsWord(args[0], "setex")))
+      args = {"SET", args[1], args[3], "PXAT", args[2]};
+  } else if (IsWord(args[0], "set")) {
+    for (std::size_t i = 3; i < args.size(); ++i) {
+      if (IsAny(args[i], {"ex", "px"}) && convert(i + 1, IsWord(args[i], "ex"))) args[i] = "PXAT";
+    }
+  } else if (IsWord(args[0], "restore") && args.size() >= 4) {
+    const auto absolute = [](std::string_view word) { return IsWord(word, "absttl"); };
+    if (std::none_of(args.begin() + 4, args.end(), absolute) && convert(2, false))
+      args.emplace_back("ABSTTL");
+  }
+  return outcome;
+}
+
+// A source passes on such a command, and not what it found first or how it broke ties. For a script
+// that it passes on as text, it sorts some replies and fixes the random numbers.
 bool StoresByChance(redis::Args args) {
+  if (IsAny(args[0], {"eval", "evalsha"})) return true;
   const auto has = [args](std::string_view option) {
     return std::ranges::any_of(args.subspan(2), [=](auto word) { return IsWord(word, option); });
   };
@@ -77,9 +113,9 @@ std::string_view Discreet(std::string_view command, std::string_view reply) {
 
 class Player {
  public:
-  Player(engine::Transaction& transaction, Replayed& state, bool before_redis_7)
+  Player(engine::Transaction& transaction, Replayed& state, const Piece& piece)
       : state_(state),
-        before_redis_7_(before_redis_7),
+        piece_(piece),
         call_{.transaction = transaction,
               .reply = redis::Writer(reply_, redis::Protocol::kResp2),
               .header = header_,
@@ -112,6 +148,13 @@ class Player {
     return !state_.obstacle.empty() || state_.wanted_families > 0;
   }
 
+  // Of the command that is under way.
+  [[nodiscard]] Duration LeastAge() const {
+    const auto age =
+        std::ranges::upper_bound(piece_.ages, state_.position.offset, {}, &Age::offset);
+    return age == piece_.ages.end() ? Duration{} : age->at_least;
+  }
+
   Result<> Stop(std::string_view why) {
     state_.obstacle = fmt::format("the source ran {}, {}", rdb::Shown(args_[0]), why);
     return {};
@@ -141,6 +184,8 @@ class Player {
   Task<Result<>> Write() {
     PutFieldsLast(args_);
     DropTrimLimit(args_);
+    if (piece_.before_redis_7)
+      NEAP_CO_TRY(CountLifeFromSource(call_, LeastAge(), args_, end_of_life_));
     const redis::DataCommand* const command = redis::DataCommands().Find(args_[0]);
     if (command == nullptr) co_return Stop("which Neap lacks");
     // PFCOUNT is passed on only for the count that it caches.
@@ -159,7 +204,7 @@ class Player {
     NEAP_CO_LET(const bool expiry, co_await IsExpiry());
     changes_ += expiry ? 0 : 1;
     call_.Begin(args_);
-    const bool old_claim = before_redis_7_ && IsWord(args_[0], "xclaim");
+    const bool old_claim = piece_.before_redis_7 && IsWord(args_[0], "xclaim");
     Result<> ran = co_await (old_claim ? redis::ClaimAsBeforeRedis7 : command->run)(call_);
     NEAP_CO_TRY(call_.Conclude(std::move(ran)));
     if (call_.meter.starved()) co_return Meter::Starved();
@@ -189,11 +234,12 @@ class Player {
   }
 
   Replayed& state_;
-  bool before_redis_7_;
+  const Piece& piece_;
   std::string reply_;
   redis::Header header_;
   redis::Call call_;
   std::vector<std::string_view> args_;
+  std::string end_of_life_;
   // These two are of the command or block that is under way.
   std::optional<std::uint32_t> selected_;
   std::uint64_t changes_ = 0;
@@ -209,7 +255,7 @@ Task<Result<>> Replay(engine::Transaction& transaction, const Piece& piece, Repl
   if (done > 0) Rare<"feed: commands that had been applied came again">();
   if (done >= piece.commands.size()) co_return {};
   transaction.SeeExpired();
-  Player player(transaction, state, piece.before_redis_7);
+  Player player(transaction, state, piece);
   co_return co_await player.Play(piece.commands.view().substr(done));
 }
 

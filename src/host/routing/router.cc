@@ -4,6 +4,7 @@
 
 #include "base/rare.h"
 #include "catalog/partitions.h"
+#include "catalog/replacing.h"
 #include "engine/demand.h"
 #include "host/api.h"
 #include "host/finding/hedges.h"
@@ -14,11 +15,13 @@
 #include "redis/limits.h"
 #include "redis/pending_batch.h"
 #include "redis/queue_work.h"
+#include "replication/hopeless.h"
 #include "replication/timing.h"
 
 namespace neap::host {
 namespace {
 
+using replication::FinalIfHopeless;
 using replication::kRequestLimit;
 
 constexpr Duration kForwardLimit = kRequestLimit + 2 * tenancy::Rations::kWindow;
@@ -115,19 +118,6 @@ Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller) {
   return {};
 }
 
-// Over half, so that two requests which have shared the loop are both told to try again.
-constexpr Duration kHopelessWork = kRequestLimit * 5 / 8;
-
-// What has failed by its own size alone would do so again, so its client is not told to try again.
-Error FinalIfHopeless(Error error, const tenancy::Tab& tab) {
-  if (error.kind != ErrorKind::kUnavailable) return error;
-  if (tab.outgrown()) return {ErrorKind::kInvalid, std::move(error.message)};
-  if (error.message != replication::kTooLong || tab.worked() < kHopelessWork) return error;
-  return {ErrorKind::kInvalid,
-          fmt::format("it is too much work to do in {} s; ask for less at once",
-                      ToSeconds(kRequestLimit))};
-}
-
 // The script may be what stopped that host, and would then stop the next.
 Failure DiedWithScript(const NodeName& host) {
   return Fail(ErrorKind::kUnavailable, "{} stopped answering while it had a script", host);
@@ -212,7 +202,7 @@ class Router::Tenant final : public redis::Tenant {
   }
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
-  [[nodiscard]] bool dropped() const override { return route_->record.dropped; }
+  [[nodiscard]] bool dropped() const override { return route_->record.dropped || route_->shut; }
   Task<Result<>> Refresh() override { return router_.Refresh(*this); }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out, redis::Caller* caller) override {
     return router_.Run(*way_, batch, out, caller);
@@ -249,7 +239,10 @@ class Router::Tenant final : public redis::Tenant {
     }
     if (dropped()) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (batch.login != redis::Login{}) batch.login = login_for_others_;
-    co_return co_await router_.Run(*others[partition], batch, out, caller);
+    const Route& other = *others[partition]->route;
+    Result<> ran = co_await router_.Run(*others[partition], batch, out, caller);
+    if (!ran && WasReplaced(other.record)) route_->shut = true;
+    co_return ran;
   }
 
   Router& router_;
@@ -265,6 +258,13 @@ std::shared_ptr<Router::Way> Router::WayOf(const std::shared_ptr<Route>& route) 
   std::shared_ptr<Way> way = known.lock();
   if (!way) known = way = std::make_shared<Way>(*this, route);
   return way;
+}
+
+// For a batch that no connection has sent.
+Task<Result<>> Router::RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch,
+                              std::string& out) {
+  const std::shared_ptr<Way> way = WayOf(route);
+  co_return co_await Run(*way, batch, out, nullptr);
 }
 
 void Router::Serve(rpc::Handlers& handlers) {
@@ -332,6 +332,8 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
   // The password may have been set a moment ago, or the name may have gone to another database.
   const auto admit = [&](std::shared_ptr<Route> route) -> Task<std::unique_ptr<redis::Tenant>> {
     const catalog::Database& record = route->record;
+    // No change of the database's password reaches the copy of a rewind.
+    if (record.archiving.replaces) co_return nullptr;
     const Instant now = co_await logins_.TimeFor(record);
     const auto given = co_await passwords_.Accepts(record.passwords, password, now);
     if (!given) co_return nullptr;
@@ -348,6 +350,7 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
       last = *route;
       if (auto tenant = co_await admit(last)) co_return tenant;
     }
+    if (route && WasReplaced(last->record)) co_return catalog::AwaitsItsName(database);
     if (effort == Effort::kNamesake) break;
     if (final && effort == Effort::kUsual) co_return wrong;
   }
@@ -357,6 +360,7 @@ Task<Result<std::unique_ptr<redis::Tenant>>> Router::LogIn(std::string database,
         ErrorKind::kUnavailable,
         "the password is wrong or new, and neither the catalog nor the primary can be reached");
   }
+  if (WasReplaced(last->record)) co_return catalog::AwaitsItsName(database);
   if (last->record.dropped) co_return wrong;
   if (auto tenant = co_await admit(last)) co_return tenant;
   co_return wrong;
@@ -591,7 +595,7 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     }
     if (record.partition) tab.set_partition(id);
     const std::uint64_t per_s = record.settings.max_operations_per_s;
-    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.grows;
+    const bool needs_room = record.partition && record.settings.max_bytes > 0 && batch.writes;
     Result<Duration> wait;
     if (record.partition && per_s > 0) {
       wait = co_await limit_shares_.Spend(record, batch.operations);

@@ -1,0 +1,168 @@
+#include "admin/archive_proof.h"
+
+#include <algorithm>
+
+#include "admin/archive_restore.h"
+#include "admin/archiving.h"
+#include "archive/window.h"
+#include "catalog/partition_records.h"
+
+namespace neap::admin {
+namespace {
+
+using catalog::Database;
+
+// Enough for a failover. A store that is down must not hold up a drop.
+constexpr Duration kShortPatience = 8s;
+// The rest of a hold is for the drop itself.
+constexpr Duration kHeldTry = archive::HoldWrites::kLongest * 2 / 3;
+constexpr Duration kPause = 200ms;
+constexpr int kMostMendings = 3;
+// Writers never run out of new objects, so reading them can't count as progress for ever.
+constexpr int kReadingsThatProgress = 8;
+
+bool IsArchived(const Cluster& cluster, const Database& record) {
+  const auto& archive = cluster.directory().settings().archive;
+  return archive && archive::WhyLeftOut(*archive, record).empty() && !NeverServed(record);
+}
+
+// Returns what its primary found lost, and has mended.
+Task<Result<std::string>> ScrubPartition(Cluster& cluster, Database record, Duration patience) {
+  archive::Scrub request{record.id};
+  std::string loss;
+  std::uint64_t progress = 0;
+  for (Uptime news = cluster.runtime().Now();;) {
+    const auto reply = co_await cluster.Call(record.config.primary, request,
+                                             archive::Scrub::kLongest + kQuickCall);
+    if (reply) {
+      if (!reply->loss.empty()) loss = reply->loss;
+      if (reply->whole) co_return loss;
+      if (reply->flaws >= kMostMendings) {
+        co_return Fail(ErrorKind::kInvalid, "{}: the store keeps losing or damaging what it gets",
+                       record.name);
+      }
+      if (std::exchange(progress, reply->progress) < reply->progress && request.epoch != 0) {
+        news = cluster.runtime().Now();
+        cluster.Report(fmt::format("reading {} back from the archive", record.name));
+      }
+      request = {record.id, reply->epoch, reply->asked};
+    }
+    if (cluster.runtime().Now() - news >= patience) {
+      if (!reply) co_return NotYet("{}: {}", record.name, reply.error().message);
+      co_return NotYet("{}: {}", record.name,
+                       reply->trouble.empty() ? "the store is slow" : reply->trouble);
+    }
+    if (reply) continue;
+    co_await io::Sleep(cluster.runtime(), kPause);
+    record = (co_await cluster.catalog().Get(record.id)).value_or(record);
+  }
+}
+
+// Hosts can be asked only from format 7.
+Task<Result<std::vector<std::string>>> Scrub(Cluster& cluster, Partitions partitions,
+                                             Duration patience) {
+  std::vector<std::string> losses;
+  if (cluster.runtime().format() < Format::kV7) co_return losses;
+  NEAP_CO_TRY(co_await ForEachPartition(partitions.size(), [&](std::size_t i) -> Task<Result<>> {
+    if (!IsArchived(cluster, partitions[i])) co_return {};
+    NEAP_CO_LET(const std::string loss, co_await ScrubPartition(cluster, partitions[i], patience));
+    if (!loss.empty()) losses.push_back(fmt::format("{}: {}", partitions[i].name, loss));
+    co_return {};
+  }));
+  co_return losses;
+}
+
+Task<Result<Partitions>> ReadAll(Cluster& cluster, DbId first) {
+  NEAP_CO_LET(Database record, co_await cluster.catalog().Get(first));
+  co_return co_await ReadPartitions(cluster.catalog(), std::move(record));
+}
+
+// So that no write is acknowledged after the last that is archived.
+Task<Result<>> HoldAndArchive(Cluster& cluster, DbId first) {
+  NEAP_CO_LET(Partitions all, co_await ReadAll(cluster, first));
+  const std::uint64_t caller = cluster.runtime().random().Next();
+  const auto attempt = [&]() -> Task<Result<>> {
+    NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+      const archive::HoldWrites hold{all[i].id, caller, archive::HoldWrites::kLongest};
+      NEAP_CO_TRY(co_await cluster.Call(all[i].config.primary, hold));
+      co_return {};
+    }));
+    NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
+    NEAP_CO_LET(const Partitions now, co_await ReadAll(cluster, first));
+    const auto epoch = [](const Database& one) { return one.config.epoch; };
+    if (std::ranges::equal(now, all, {}, epoch, epoch)) co_return {};
+    co_return NotYet("a primary of {} has changed", all.front().name);
+  };
+  const Result<> archived = co_await io::WithTimeout(cluster.runtime(), kHeldTry, attempt());
+  if (archived) co_return archived;
+  std::ignore = co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+    std::ignore =
+        co_await cluster.Call(all[i].config.primary, archive::ReleaseWrites{all[i].id, caller});
+    co_return {};
+  });
+  co_return archived;
+}
+
+Duration ShortPatience(const Cluster& cluster) {
+  return std::min(kShortPatience, cluster.patience());
+}
+
+}  // namespace
+
+ProofOfPresent::ProofOfPresent(Cluster& cluster, const archive::Vault& vault, Database first)
+    : cluster_(cluster), vault_(vault), first_(std::move(first)), read_back_(vault, [this] {
+        if (readings_ <= kReadingsThatProgress)
+          cluster_.Report(fmt::format("read back {} objects of the present", ++objects_));
+      }) {}
+
+Task<Result<Instant>> ProofOfPresent::Try() {
+  if (needs_mending_) {
+    NEAP_CO_LET(Partitions all, co_await ReadAll(cluster_, first_.id));
+    NEAP_CO_TRY(co_await Scrub(cluster_, std::move(all), cluster_.patience()));
+    read_back_.ForgetDamage();
+    needs_mending_ = false;
+  }
+  NEAP_CO_LET(const Instant present,
+              co_await ArchivePresent(cluster_, first_.id, cluster_.patience() / 2));
+  ++readings_;
+  const Result<archive::Routes> routes =
+      co_await FindRoutes(vault_, first_.id, first_.name, present);
+  Result<> whole = routes.map([](const archive::Routes&) {});
+  if (routes && (routes->short_of_it || routes->moment != present))
+    whole = Fail(ErrorKind::kDamaged, "the newest object is missing from {}", vault_.Url());
+  if (whole) whole = co_await read_back_.Check(*routes);
+  if (whole) co_return present;
+  const Error& error = whole.error();
+  if (error.kind != ErrorKind::kDamaged && error.kind != ErrorKind::kNotFound)
+    co_return Failure(error);
+  needs_mending_ = true;
+  if (++damaged_readings_ <= kMostMendings)
+    co_return NotYet("its present must be uploaded again: {}", error.message);
+  co_return Fail(ErrorKind::kInvalid, "'{}' was not rewound, since that could not be undone: {}",
+                 first_.name, error.message);
+}
+
+Task<Result<>> PrepareDrop(Cluster& cluster, Partitions partitions) {
+  const Database& first = partitions.front();
+  if (!IsArchived(cluster, first) || first.archiving.replaces) co_return {};
+  const Duration patience = ShortPatience(cluster);
+  co_await ArchiveLastWrites(cluster, first.id);
+  NEAP_CO_TRY(co_await Scrub(cluster, partitions, patience));
+  for (const Uptime until = cluster.runtime().Now() + patience;;
+       co_await io::Sleep(cluster.runtime(), kPause)) {
+    // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
+    Result<> archived = (co_await ArchivePresent(cluster, first.id, patience)).map([](Instant) {});
+    if (archived) archived = co_await HoldAndArchive(cluster, first.id);
+    if (archived || cluster.runtime().Now() >= until) co_return archived;
+  }
+}
+
+Task<Result<std::vector<std::string>>> VerifyArchived(Cluster& cluster, std::string name) {
+  if (!cluster.directory().settings().archive) co_return std::vector<std::string>();
+  NEAP_CO_LET(Partitions partitions, co_await FindPartitions(cluster, std::move(name)));
+  const auto losses = co_await Scrub(cluster, std::move(partitions), ShortPatience(cluster));
+  if (losses) co_return losses;
+  co_return std::vector{"the archive could not be read back: " + losses.error().message};
+}
+
+}  // namespace neap::admin
