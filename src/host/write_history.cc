@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace neap::host {
+namespace {
+
+bool IsOf(const WriteHistory::Write& write, DbId db, std::uint64_t client) {
+  return client != 0 && write.client == client && write.db == db;
+}
+
+}  // namespace
 
 void WriteHistory::Add(const Write& write, const redis::UsedKeys& keys) {
   Entry& entry = entries_.emplace_back(Entry{.write = write});
@@ -12,26 +19,42 @@ void WriteHistory::Add(const Write& write, const redis::UsedKeys& keys) {
     for (const std::uint64_t key : keys.read.hashes) keys_.push_back(key);
     entry.keys = static_cast<std::uint32_t>(keys.written.hashes.size() + keys.read.hashes.size());
   }
-  while ((entries_.size() * sizeof(Entry)) + (keys_.size() * sizeof(std::uint64_t)) > kMostBytes) {
-    forgotten_ = entries_.front().write.ordered;
-    for (std::uint32_t i = 0; i < entries_.front().keys; ++i) keys_.pop_front();
-    entries_.pop_front();
-  }
+  while ((entries_.size() * sizeof(Entry)) + (keys_.size() * sizeof(std::uint64_t)) > kMostBytes)
+    ForgetOldest();
+}
+
+void WriteHistory::ForgetOldest() {
+  constexpr std::size_t kDatabases = 1024;
+  forgotten_.resize(kDatabases);
+  const Write& write = entries_.front().write;
+  Forgotten& forgotten = forgotten_[static_cast<std::uint64_t>(write.db) % kDatabases];
+  if (!IsOf(forgotten.last, write.db, write.client)) forgotten.by_others = forgotten.last.ordered;
+  forgotten.last = write;
+  for (std::uint32_t i = 0; i < entries_.front().keys; ++i) keys_.pop_front();
+  entries_.pop_front();
+}
+
+WriteHistory::Forgotten WriteHistory::ForgottenOf(DbId db) const {
+  return forgotten_.empty() ? Forgotten{}
+                            : forgotten_[static_cast<std::uint64_t>(db) % forgotten_.size()];
 }
 
 Uptime WriteHistory::OpenAt(DbId db, std::uint64_t client) const {
   if (client == 0) return Uptime::min();
-  const auto last = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
-    return entry.write.client == client && entry.write.db == db;
-  });
-  return last == entries_.rend() ? Uptime::min() : last->write.open_at;
+  const auto last = std::find_if(entries_.rbegin(), entries_.rend(),
+                                 [&](const Entry& entry) { return IsOf(entry.write, db, client); });
+  if (last != entries_.rend()) return last->write.open_at;
+  const Write forgotten = ForgottenOf(db).last;
+  return IsOf(forgotten, db, client) ? forgotten.open_at : Uptime::min();
 }
 
 bool WriteHistory::WrittenSince(Uptime since, DbId db, std::uint64_t client,
                                 std::uint64_t least_number,
                                 const redis::UsedKeys::Set& keys) const {
   if (keys.hashes.empty() && !keys.any) return false;
-  if (since <= forgotten_) return true;
+  const Forgotten forgotten = ForgottenOf(db);
+  if (since <= (IsOf(forgotten.last, db, client) ? forgotten.by_others : forgotten.last.ordered))
+    return true;
   auto sorted = keys.hashes;
   std::ranges::sort(sorted);
   const auto shared = [&](std::uint64_t key) {
@@ -42,7 +65,7 @@ bool WriteHistory::WrittenSince(Uptime since, DbId db, std::uint64_t client,
     const Write& write = entry->write;
     if (write.ordered < since) break;
     if (write.db != db || write.number < least_number) continue;
-    if (client != 0 && write.client == client) continue;
+    if (IsOf(write, db, client)) continue;
     if (entry->any || std::any_of(keys_.begin() + end - entry->keys, keys_.begin() + end, shared))
       return true;
   }

@@ -1,11 +1,12 @@
 // host/write_history.h: which connections have lately written which keys, at a host's primaries.
 //
 // Every write adds to it, and only a late one looks back, so it is a plain queue. It has only
-// hashes, and forgets the oldest. What it no longer knows counts as written.
+// hashes, and forgets the oldest. A write that it has forgotten counts as one of every key.
 #pragma once
 
 #include <cstdint>
 #include <deque>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -43,9 +44,18 @@ class WriteHistory {
     bool any = false;
   };
 
+  // So that neither a load's own writes nor its neighbours' put it in doubt.
+  struct Forgotten {
+    Write last{.ordered = Uptime::min()};
+    Uptime by_others = Uptime::min();  // The last of another client or database than that.
+  };
+
+  void ForgetOldest();
+  [[nodiscard]] Forgotten ForgottenOf(DbId db) const;
+
   std::deque<Entry> entries_;
   std::deque<std::uint64_t> keys_;
-  Uptime forgotten_ = Uptime::min();  // When the last that it has forgotten was ordered.
+  std::vector<Forgotten> forgotten_;  // Empty until there is any. Databases may share one.
 };
 
 }  // namespace neap::host

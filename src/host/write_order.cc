@@ -56,6 +56,7 @@ Signal* WriteOrder::Place::Obstacle() {
 redis::UsedKeys* WriteOrder::Place::OnRun(const Look& look) {
   look_ = look;
   used_ = {};
+  recorded_ = false;
   return batch_.writes ? &used_ : nullptr;
 }
 
@@ -83,12 +84,20 @@ Uptime WriteOrder::Place::OpenAt() const {
   return late() ? std::max(sent_after, order_.history_.OpenAt(db_, client_)) : sent_after;
 }
 
+// It keeps its keys, since it may yet be run again.
+void WriteOrder::Place::OnEmptyRun() { Record(); }
+
 void WriteOrder::Place::OnOrdered() {
+  Record();
+  Leave();
+}
+
+void WriteOrder::Place::Record() {
+  if (std::exchange(recorded_, true)) return;
   order_.history_.Add({db_, client_, used_.resumed ? 0 : number_, order_.runtime_.Now(), OpenAt()},
                       used_);
   std::uint64_t& last = order_.LastOrdered(db_);
   last = std::max(last, number_);
-  Leave();
 }
 
 void WriteOrder::Place::Leave() {

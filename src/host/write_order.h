@@ -69,6 +69,9 @@ class WriteOrder {
     // Before each run, which fills in what this returns.
     [[nodiscard]] redis::UsedKeys* OnRun(const Look& look);
 
+    // After a run that has written nothing. It may be answered as it is, without OnOrdered.
+    void OnEmptyRun();
+
     [[nodiscard]] DbId db() const { return db_; }
     [[nodiscard]] Uptime late_at() const { return late_at_; }
     [[nodiscard]] const Look& look() const { return look_; }
@@ -90,6 +93,7 @@ class WriteOrder {
     friend class WriteOrder;
 
     void HoldKeys();
+    void Record();
     [[nodiscard]] Uptime OpenAt() const;
 
     WriteOrder& order_;
@@ -101,6 +105,7 @@ class WriteOrder {
     Uptime came_;
     bool holds_every_key_;
     bool held_at_once_ = false;
+    bool recorded_ = false;  // Its last run.
     Look look_;
     redis::UsedKeys used_;
     std::uint64_t number_ = 0;  // Among the writes, as they came.

@@ -125,7 +125,7 @@ WrittenKeys KeysOf(const Batch& batch) {
 }
 
 void NoteUsedKeys(const Call& call, const Signature& signature) {
-  constexpr std::size_t kMostKeys = 16 * kTurnCommands;
+  constexpr std::size_t kMostKeys = 128 * kKiB;
   UsedKeys* const used = call.venue.used;
   const bool writes = signature.access > Access::kRead;
   if (used == nullptr || !(writes || call.in_script) || signature.access == Access::kNone) return;

@@ -88,7 +88,13 @@ std::size_t PoppedBytes(const Call& call) {
 // Of a command that has written. One that replies with data has taken that, unless it stores.
 bool NeedsClient(const Call& call, const Signature& signature) {
   if (signature.access == Access::kGrow && !signature.name.starts_with("eval")) return false;
-  return call.reply.From(call.reply_start).find_first_of(":+-") != 0;
+  // Numbers and nulls are no data, even in an array. No line that comes before a string is a part
+  // of one.
+  for (std::string_view rest = call.reply.From(call.reply_start); !rest.empty();) {
+    if (rest.starts_with('=') || (rest.starts_with('$') && !rest.starts_with("$-"))) return true;
+    rest.remove_prefix(std::min(rest.find('\n'), rest.size() - 1) + 1);
+  }
+  return false;
 }
 
 bool IsSetup(std::string_view name, Args args) {

@@ -1,9 +1,11 @@
 // Clients whose end does not show whether they have gone, and those that their host closes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 
+#include "host/write_history.h"
 #include "redis/limits.h"
 #include "tests/host/tenant.h"
 
@@ -31,6 +33,9 @@ class EndedClients : public testing::Test {
       loader.Send({"SET", fmt::format("key:{}", i), "v"});
       if (i % 100 == 0) loader.Send({"INCR", "hundreds"});
     }
+    // Bug 31.171. These reply with no number, and yet take nothing.
+    loader.Send({"EVAL", "redis.call('HSET', 'key:hash', 'f', 'v')", "1", "key:hash"});
+    loader.Send({"HEXPIRE", "key:hash", "1000", "FIELDS", "1", "f"});
     loader.Send({"SET", "last", "loaded"});
     world_.RunFor(1us);
   }
@@ -46,8 +51,12 @@ class EndedClients : public testing::Test {
 TEST_F(EndedClients, ALoadRunsToItsEndBesideAWriterOfOtherKeys) {
   for (const std::size_t host : {kPrimary, kOutsider}) {
     StartLoad(host);
+    world_.RunFor(2s);
+    std::vector<std::string> many{"DEL"};  // Bug 31.172.
+    while (many.size() <= 5000) many.push_back(fmt::format("none:{}", many.size()));
+    ASSERT_EQ(other_.Do(many), "0");
     for (int i = 0; i < 100; ++i, world_.RunFor(50ms)) other_.Do({"SET", "mine", "v"});
-    EXPECT_EQ(other_.Do({"DBSIZE"}), std::to_string(kLoaded + 3)) << host;
+    EXPECT_EQ(other_.Do({"DBSIZE"}), std::to_string(kLoaded + 4)) << host;
   }
 }
 
@@ -75,6 +84,51 @@ TEST_F(EndedClients, NorOneThatAnEarlierPrimaryTook) {
   cluster_.machine(kPrimary).Kill();
   world_.RunFor(15s);
   EXPECT_EQ(cluster_.Do(1, {"GET", "last"}), "newer");
+}
+
+// Bug 31.175. It is answered once the clocks bear its time out, with no further run.
+TEST_F(EndedClients, NorOneThatChangedNothingAndUsedTheTime) {
+  laptop_.network().conditions().closed = sim::Network::Closed::kTakes;
+  sim::Runtime& host = cluster_.machine(kOutsider).runtime();
+  {
+    Tenant client(cluster_, laptop_, kOutsider);
+    ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
+    host.Pause();
+    client.Send({"SELECT", "0"});
+    client.Send({"SET", "k", "old"});
+    world_.RunFor(600ms);
+  }
+  ASSERT_EQ(other_.Do({"MULTI"}), "OK");
+  ASSERT_EQ(other_.Do({"DEL", "k"}), "QUEUED");
+  ASSERT_EQ(other_.Do({"TIME"}), "QUEUED");
+  ASSERT_THAT(other_.Do({"EXEC"}), testing::StartsWith("[0 "));
+  host.Resume();
+  world_.RunFor(5s);
+  EXPECT_EQ(other_.Do({"GET", "k"}), "(nil)");
+}
+
+TEST_F(EndedClients, ALoadDoesNotYetOutlastItsPrimary) {
+  StartLoad(kOutsider);
+  world_.RunFor(600ms);
+  cluster_.machine(kPrimary).Kill();
+  world_.RunFor(15s);
+  const std::string last = cluster_.Do(1, {"GET", "last"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last, "loaded") << "bug 31.173", "bug 31.173");
+}
+
+// Bug 31.170.
+TEST(WriteHistory, OnlyOthersWritesOfTheSameDatabaseAreInDoubtOnceForgotten) {
+  WriteHistory history;
+  const auto at = [](int second) { return Uptime{} + std::chrono::seconds(second); };
+  const redis::UsedKeys keys{.written = {.hashes = {7}}};
+  history.Add({DbId{1}, 11, 1, at(1), at(1)}, keys);
+  history.Add({DbId{1}, 10, 2, at(3), at(2)}, keys);
+  for (std::size_t i = 0; i < WriteHistory::kMostBytes / 32; ++i)
+    history.Add({DbId{2}, 20, 3 + i, at(4), at(4)}, keys);
+  EXPECT_EQ(history.OpenAt(DbId{1}, 10), at(2));
+  EXPECT_FALSE(history.WrittenSince(at(2), DbId{1}, 10, 0, keys.written));
+  EXPECT_TRUE(history.WrittenSince(at(1), DbId{1}, 10, 0, keys.written));
+  EXPECT_TRUE(history.WrittenSince(at(2), DbId{1}, 11, 0, keys.written));
 }
 
 // Bug 30.124. The host is behind in reading, and the client closes at each point around a reply.

@@ -4,6 +4,12 @@
 
 namespace neap::host {
 
+Task<Result<>> KeepingFence::Watch(Task<Result<>> run, const engine::Transaction& transaction) {
+  Result<> ran = co_await std::move(run);
+  if (transaction.written_bytes() == 0) place_.OnEmptyRun();
+  co_return ran;
+}
+
 void KeepingFence::OnLogging() {
   const bool precious =
       from_worker() || (work_ != nullptr && (work_->needs_client || work_->may_hold_job()));

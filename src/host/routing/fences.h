@@ -36,6 +36,8 @@ class KeepingFence : public engine::Fence {
     start_ = result_.size();
     return place_.OnRun(look());
   }
+  // Give it each run of a batch that writes.
+  Task<Result<>> Watch(Task<Result<>> run, const engine::Transaction& transaction);
   [[nodiscard]] Signal* Obstacle() override { return place_.Obstacle(); }
   void OnLogging() override;
   void OnOrdered() override { place_.OnOrdered(); }

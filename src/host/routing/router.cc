@@ -619,11 +619,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     const auto body = [&](engine::Transaction& transaction) {
       out.resize(start);
       redis::UsedKeys* const used = fence != nullptr ? fence->OnRun(transaction) : nullptr;
-      return redis::Execute(
+      Task<Result<>> run = redis::Execute(
           batch, transaction, out,
           {&sandboxes_, id, &culprit,
            /*importing=*/primary->KeepsExpired(), &cursors_, whole, slot_counts.get(),
            fence != nullptr ? fence->stayed() : std::nullopt, used});
+      return used != nullptr ? fence->Watch(std::move(run), transaction) : std::move(run);
     };
     const engine::Intent intent{.writes = batch.writes,
                                 .grows = batch.grows,
