@@ -4,8 +4,16 @@
 
 namespace neap::host {
 
+Task<Result<>> KeepingFence::Watch(Task<Result<>> run, const engine::Transaction& transaction) {
+  Result<> ran = co_await std::move(run);
+  if (transaction.written_bytes() == 0) place_.OnEmptyRun();
+  co_return ran;
+}
+
 void KeepingFence::OnLogging() {
-  if (tag_.request == 0 && (from_worker() || (work_ != nullptr && work_->may_hold_job()))) {
+  const bool precious =
+      from_worker() || (work_ != nullptr && (work_->needs_client || work_->may_hold_job()));
+  if (tag_.request == 0 && precious) {
     tag_.request = NumberRequest(replicas_.context().runtime);
   }
   if (tag_.request == 0) return;
@@ -15,7 +23,10 @@ void KeepingFence::OnLogging() {
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
     result.reply = Bytes(result_.substr(start_));
   }
-  store.results().Expect(std::move(result));
+  // A purge may count on the log to gain nothing that has expired.
+  const bool lasting = precious && !result.reply.empty() && !place_.used().expired &&
+                       replicas_.context().runtime.format() >= Format::kV7;
+  store.results().Expect(std::move(result), lasting);
 }
 
 // Most writes are young, and have not been passed. For them it asks nothing, not even of a socket.

@@ -91,12 +91,31 @@ Uptime DeadlineOf(const redis::Batch& batch, const redis::Caller* caller, Uptime
   return started + (patient ? replication::KeptResults::kLife : kRequestLimit);
 }
 
+// The client, if its batch has a pop. To give that up could only lose what it has taken.
+const redis::Caller* Popper(const redis::Batch& batch, const redis::Caller* caller) {
+  return caller != nullptr && redis::HasPop(batch) ? caller : nullptr;
+}
+
 Uptime WaitingSince(const redis::Batch& batch, redis::Caller* caller, Uptime started) {
   return batch.writes && caller != nullptr ? caller->waiting_since() : started;
 }
 
 bool WasPassed(std::string_view obstacle) {
   return obstacle == kPassed || obstacle == kPassedUndeclared || obstacle == kPassedUnseen;
+}
+
+// If a write that was sent back counted again, it could be refused for its own first try.
+redis::Batch Counted(redis::Batch batch, bool counts) {
+  if (!counts) batch.operations = 0;
+  return batch;
+}
+
+Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller) {
+  if (obstacle == kClientEnded) return caller.Dismiss();
+  // An end that is behind unread input would not show.
+  if (WasPassed(obstacle) && caller.backlogged() && !caller.ended())
+    return Fail(ErrorKind::kUnavailable, "{}", obstacle);
+  return {};
 }
 
 // The script may be what stopped that host, and would then stop the next.
@@ -451,8 +470,8 @@ Task<Result<>> Router::Run(Way& way, const redis::Batch& batch, std::string& out
     NEAP_CO_LET(std::optional<Redirect> redirect, std::move(attempt));
     if (!redirect && served_by != nullptr) *served_by = host;
     if (!redirect) co_return {};
-    which = std::max(which,
-                     redirect->obstacle == kPassedUndeclared ? Try::kHoldingEveryKey : Try::kLater);
+    which = std::max(which, WasPassed(redirect->obstacle) ? Try::kSentBack : Try::kLater);
+    if (redirect->obstacle == kPassedUndeclared) which = Try::kHoldingEveryKey;
     // That came from the primary, so there is none to look for.
     if (WasPassed(redirect->obstacle) && context_.runtime.Now() - started < kRequestLimit) continue;
 
@@ -534,8 +553,8 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     place.Leave();
     if (!attempt && fence.lapsed()) continue;
     if (!attempt && attempt.error().kind == ErrorKind::kUnknown && fence.tag().request != 0) {
-      co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started), attempt,
-                       out);
+      co_await Recover(*way.route, epoch, fence.tag(), DeadlineOf(batch, caller, started),
+                       Popper(batch, caller), attempt, out);
     }
     co_return attempt;
   }
@@ -543,11 +562,10 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
 
 // For a write that this host logged as the primary of that epoch.
 Task<> Router::Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline,
-                       Attempt& attempt, std::string& out) {
+                       const redis::Caller* popper, Attempt& attempt, std::string& out) {
   // This host may have been paused for all of the request's time, and its client be waiting still.
-  const Duration left = std::max(deadline - context_.runtime.Now(), kLastLook);
-  Result<Forwarded> found =
-      co_await io::WithTimeout(context_.runtime, left, FindReply(route, context_.self, epoch, tag));
+  deadline = std::max(deadline, context_.runtime.Now() + kLastLook);
+  Result<Forwarded> found = co_await AwaitReply(route, context_.self, epoch, tag, deadline, popper);
   if (!found) co_return;
   out.append(found->result.view());
   attempt = std::move(found->redirect);
@@ -601,11 +619,12 @@ Task<Router::Attempt> Router::RunHere(DbId id, const redis::Batch& batch, std::s
     const auto body = [&](engine::Transaction& transaction) {
       out.resize(start);
       redis::UsedKeys* const used = fence != nullptr ? fence->OnRun(transaction) : nullptr;
-      return redis::Execute(
+      Task<Result<>> run = redis::Execute(
           batch, transaction, out,
           {&sandboxes_, id, &culprit,
            /*importing=*/primary->KeepsExpired(), &cursors_, whole, slot_counts.get(),
            fence != nullptr ? fence->stayed() : std::nullopt, used});
+      return used != nullptr ? fence->Watch(std::move(run), transaction) : std::move(run);
     };
     const engine::Intent intent{.writes = batch.writes,
                                 .grows = batch.grows,
@@ -701,8 +720,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       batch.writes ? write.emplace(outcomes_, *channel, caller, since).tag().request : 0;
   const std::uint64_t epoch = route.record.config.epoch;
   Task<Result<Forwarded>> call = channel->Call(
-      Forward{way.route->record.id, batch, link->answered(), window, request,
-              batch.writes ? since - last_pong : 0us,
+      Forward{route.record.id, Counted(batch, which < Try::kSentBack), link->answered(), window,
+              request, batch.writes ? since - last_pong : 0us,
               batch.writes && caller != nullptr ? caller->id() : 0, which == Try::kHoldingEveryKey},
       kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
@@ -733,10 +752,10 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       const Uptime closed = fenced.value_or(FenceClosed(*link, last_pong, window));
       co_await io::Sleep(runtime, std::max(closed - runtime.Now(), 0us));
     }
-    if (const Duration left = DeadlineOf(batch, caller, started) - runtime.Now();
-        write && left > 0s) {
-      auto found =
-          co_await io::WithTimeout(runtime, left, FindReply(route, host, epoch, write->tag()));
+    const Uptime deadline = DeadlineOf(batch, caller, started);
+    if (const redis::Caller* const popper = Popper(batch, caller);
+        write && (deadline > runtime.Now() || popper != nullptr)) {
+      auto found = co_await AwaitReply(route, host, epoch, write->tag(), deadline, popper);
       if (found) reply = std::move(found);
       if (reply && reply->redirect && redis::HasScript(batch)) co_return DiedWithScript(host);
     }
@@ -751,16 +770,29 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   }
   if (!reply) co_return Failure(std::move(reply.error()));
   if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
-  if (reply->redirect && caller != nullptr) {
-    const std::string& obstacle = reply->redirect->obstacle;
-    if (obstacle == kClientEnded) co_return caller->Dismiss();
-    // An end that is behind unread input would not show.
-    if (WasPassed(obstacle) && caller->backlogged() && !caller->ended())
-      co_return Fail(ErrorKind::kUnavailable, "{}", obstacle);
-  }
+  if (reply->redirect && caller != nullptr)
+    NEAP_CO_TRY(CheckMaySendAgain(reply->redirect->obstacle, *caller));
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
+}
+
+// As FindReply. After the deadline it goes on for as long as `popper`, if any, is connected.
+Task<Result<Router::Forwarded>> Router::AwaitReply(Route& route, NodeName host, std::uint64_t epoch,
+                                                   WriteTag tag, Uptime deadline,
+                                                   const redis::Caller* popper) {
+  io::Runtime& runtime = context_.runtime;
+  const auto give_up = [&]() -> Task<bool> {
+    co_await io::Sleep(runtime, std::max(deadline - runtime.Now(), 0us));
+    while (popper != nullptr && !popper->ended() && !route.record.dropped) {
+      Rare<"host: a pop waits on for its outcome">();
+      co_await io::Sleep(runtime, redis::kPatrolPause);
+    }
+    co_return false;
+  };
+  Result<Forwarded> found = Fail(ErrorKind::kUnknown, "nobody has said");
+  co_await WhenEither(Await(FindReply(route, std::move(host), epoch, tag), found), give_up());
+  co_return found;
 }
 
 // Gives the reply that `host` owes.

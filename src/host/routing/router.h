@@ -101,8 +101,8 @@ class Router final : public redis::Backend {
     std::uint64_t client = 0;   // See redis::Caller.
     bool holds_every_key = false;
   };
-  // The last follows kPassedUndeclared.
-  enum class Try : std::uint8_t { kFirst, kLater, kHoldingEveryKey };
+  // The last two follow one that was passed, and the last kPassedUndeclared.
+  enum class Try : std::uint8_t { kFirst, kLater, kSentBack, kHoldingEveryKey };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
@@ -127,8 +127,10 @@ class Router final : public redis::Backend {
                         Try which, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
-  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline, Attempt& attempt,
-                 std::string& out);
+  Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline,
+                 const redis::Caller* popper, Attempt& attempt, std::string& out);
+  Task<Result<Forwarded>> AwaitReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag,
+                                     Uptime deadline, const redis::Caller* popper);
   Task<Result<Forwarded>> FindReply(Route& route, NodeName host, std::uint64_t epoch, WriteTag tag);
 
   replication::Replicas& replicas_;
