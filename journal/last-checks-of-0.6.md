@@ -86,7 +86,7 @@ So **10,000 fresh seeds do not pass.** None of the five lost data.
 | 29101241 | [29.190](bugs/29.190-a-check-that-met-a-restart.md), a fault of the check, which is mended |
 | 29101523 | 11.14, open: two replicas, while the only other host was being drained |
 | 29102441 | The kind of 11.12, open: a purge was 3.3 s late at a slow primary, at an interval of 8 s |
-| 29102524 | 29.193, open: a stall emptied a folder's list of former folders |
+| 29102524 | 29.193, open at the release: a stall emptied a folder's list of former folders |
 
 ## The outside cases of known bugs
 

@@ -1,14 +1,13 @@
-# 29.193: A stall can leave a folder's list of former folders empty (open)
+# 29.193: An emptied list of former folders read as none
 
-**Found by** seed 29102524 on 1c360849: "a removed file takes space".
+**Found by** seed 29102524 on 1c360849, as "a removed file takes space". A model that had not written the code then showed on real processes what it can cost.
 
-A host that has left a data folder keeps a list of those in `folders-left`, for when the catalog has been lost. It replaces that file in place at each start, and when it lists the directory again. In the seed the disk stalled for 5 s, and the write was given up after 2 s. Nothing synced the folder afterwards, so the old file's few bytes stayed. They name folders, and hold nothing of a tenant's.
+A host that has left a data folder keeps a list of those in `folders-left`, for when the catalog has been lost. It emptied and rewrote that file in place at each start, ignored a failure, and took an empty or unreadable file for an empty list. So a disk that was full for a moment, and much later a restart while the catalog was lost, made it forget the folder. A signed purge then left out a folder that had the value, and `purged_through` passed the delete.
 
-The directed test shows the worse half: the new file stays empty until the list is next written. The catalog, the host's memory and its other folders still have the list. By the code, it is forgotten only if every folder's copy is empty and the host restarts while the catalog is lost. A receipt would then not name a former folder. That was not seen.
+**Fix.** The file is replaced by a rename, and a write that fails is tried again every 2 s. Only a file that is not there says that no folder was left. One that is empty, damaged, or unreadable for 30 s stands for unknown folders, `ffffffffffffffff`, which purges name until an operator gives them up. That also covers the empty files that 0.6 has left.
 
-| not built | why |
-| --- | --- |
-| Leave a list that is unchanged alone | It narrows the bug to a list that changes, and does not end it |
-| Write a part, rename it, and try again after a failure | The right fix. It needs state for the retry, and a sweep of parts that were left |
+**Tests.** `AListOfFormerFolders.*` and `Folders.OneThatStallsGetsItsListOfThoseThatWereLeftAfterwards`.
 
-`Folders.OneThatStallsShouldKeepItsListOfThoseThatWereLeft` is the expected failure, and shows that a restart ends it.
+**Cost.** A host that starts without a history in the catalog waits up to 30 s for each folder whose list it can't read.
+
+**What is left.** If no disk has ever taken the new list by the time that the catalog is lost and the host restarts, nothing knows of the folder but the records that list it. A host that refused to start until then could not delete its way out of a full disk.

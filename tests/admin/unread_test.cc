@@ -183,6 +183,74 @@ TEST_F(AnUnreadFolder, CountsThoughItsHostRestartedWhileTheCatalogWasLost) {
   EXPECT_THAT(machine.disk(1).Paths(), Not(Contains("folders-left")));
 }
 
+// Bug 29.193.
+class AListOfFormerFolders : public AnUnreadFolder {
+ protected:
+  static constexpr const char* kList = "folders-left";
+
+  void FailList(double sim::Disk::Conditions::* chance) {
+    machine.disk(1).conditions().failing_paths = kList;
+    machine.disk(1).conditions().*chance = 1;
+  }
+  void RestartWithoutTheCatalog() {
+    machine.LosePower();
+    LoseTheCatalog();
+    StartOn({1});
+    Rebuild();
+  }
+};
+
+TEST_F(AListOfFormerFolders, OutlastsAStartThatCannotWriteIt) {
+  MoveOffAndGoBack();
+  StartOn({1});
+  const std::vector<std::string> named = Named();
+  FailList(&sim::Disk::Conditions::late_error_chance);
+  StartOn({1});
+  machine.Kill();
+  machine.disk(1).conditions() = {};
+  RestartWithoutTheCatalog();
+  EXPECT_TRUE(ClaimIsTrue());
+  EXPECT_THAT(Named(), testing::IsSupersetOf(named));
+}
+
+TEST_F(AListOfFormerFolders, IsWrittenOnceTheDiskTakesIt) {
+  MoveOffAndGoBack();
+  FailList(&sim::Disk::Conditions::write_error_chance);
+  StartOn({1});
+  machine.disk(1).conditions() = {};
+  world.RunFor(5s);
+  RestartWithoutTheCatalog();
+  EXPECT_TRUE(ClaimIsTrue());
+}
+
+TEST_F(AListOfFormerFolders, ThatIsEmptyStandsForUnknownOnesUntilTheyAreGivenUp) {
+  MoveOffAndGoBack();
+  StartOn({1});
+  machine.LosePower();
+  sim::Disk::Image image = machine.disk(1).TakeImage();
+  image.files.at(kList).clear();
+  machine.disk(1).Restore(image);
+  RestartWithoutTheCatalog();
+  EXPECT_TRUE(ClaimIsTrue());
+  EXPECT_THAT(Named(), Contains(HasSubstr("ffffffffffffffff")));
+  StartOn({1}, {catalog::kFurtherFolders});
+  EXPECT_EQ(rig.Show("acme").why_unknown, "");
+}
+
+TEST_F(AListOfFormerFolders, ThatCannotBeReadDoesToo) {
+  MoveOffAndGoBack();
+  StartOn({1});
+  machine.disk(1).conditions().cache_hit_chance = 0;
+  FailList(&sim::Disk::Conditions::read_error_chance);
+  machine.LosePower();
+  LoseTheCatalog();
+  StartOn({1});
+  world.RunFor(30s);
+  Rebuild();
+  world.RunFor(30s);
+  EXPECT_TRUE(ClaimIsTrue());
+}
+
 TEST_F(AnUnreadFolder, AndSoDoesOneOfARemovedHostThroughEveryRebuildUntilItIsWiped) {
   MoveOffAndGoBack();
   rig.Must(RemoveNode(Operator(), "host-2", Wiped::kNo));

@@ -479,24 +479,21 @@ TEST_F(Folders, NorWhileThatHostDoesWithoutAFolderThatWorksAgain) {
   cluster.ExpectFilled(1, kKeys, "acme");
 }
 
-// The list is written in place at each start, and a write that timed out is not tried again.
-TEST_F(Folders, OneThatStallsShouldKeepItsListOfThoseThatWereLeft) {
+// Bug 29.193.
+TEST_F(Folders, OneThatStallsGetsItsListOfThoseThatWereLeftAfterwards) {
   const std::string list = "folders-left";
   cluster.machine(0).Kill();
   disk(0).Restore({});
   disk(1).Restore({});
-  Restart({0, 1});
-  ASSERT_THAT(disk(1).Paths(), Contains(list));
-  cluster.machine(0).Kill();
   cluster.Start(0, cluster.OptionsOf(0), {0, 1});
-  ASSERT_TRUE(world.RunUntil([&] { return disk(0).Contents(list).empty(); }, 15s));
+  const auto begun = [&](const std::string& path) { return path.starts_with(list); };
+  ASSERT_TRUE(world.RunUntil([&] { return std::ranges::any_of(disk(0).Paths(), begun); }, 15s));
   disk(1).Stall(5s);
   world.RunFor(1min);
-  const std::string kept = disk(1).Contents(list);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, disk(0).Contents(list)) << "bug 29.193", "bug 29.193");
-
-  Restart({0, 1});
+  ASSERT_THAT(disk(1).Paths(), Contains(list));
+  EXPECT_THAT(disk(1).Paths(), Not(Contains(list + ".part")));
   EXPECT_NE(disk(1).Contents(list), "");
+  EXPECT_EQ(disk(1).Contents(list), disk(0).Contents(list));
   ExpectNothingLost();
 }
 

@@ -20,6 +20,9 @@ using enum KnownFolder::State;
 constexpr std::size_t kUpdatesAtOnce = 32;
 // A disk that is stuck must not hold up the host's others.
 constexpr Duration kDiskLimit = 2s;
+// Only an operator can take back what follows from a list that could not be read.
+constexpr Duration kRecallLimit = 30s;
+constexpr std::size_t kMostListBytes = 4 * kKiB;
 
 FolderHistory LeftOf(FolderHistory history) {
   std::erase_if(history.folders, [](const KnownFolder& folder) { return folder.state == kInUse; });
@@ -27,12 +30,29 @@ FolderHistory LeftOf(FolderHistory history) {
 }
 
 Task<Result<>> Write(io::Disk& disk, FolderHistory left) {
-  if (left.folders.empty()) co_return co_await files::RemoveIfThere(disk, kFoldersLeftPath);
-  NEAP_CO_LET(const auto file, co_await disk.Create(kFoldersLeftPath));
-  NEAP_CO_TRY(
-      co_await file->WriteAndSync(0, Bytes(catalog::layout::ToValue(left)), io::Lane::kBulk));
-  co_return co_await disk.SyncFolder(".");
+  if (!left.folders.empty()) {
+    co_return co_await files::ReplaceFile(disk, kFoldersLeftPath,
+                                          Bytes(catalog::layout::ToValue(left)), io::Lane::kBulk);
+  }
+  NEAP_CO_TRY(co_await files::RemoveIfThere(
+      disk, fmt::format("{}{}", kFoldersLeftPath, files::kPartSuffix)));
+  NEAP_CO_TRY(co_await files::RemoveIfThere(disk, kFoldersLeftPath));
+  co_return co_await disk.SyncFolder("");
 }
+
+// It waits for as long as the disk fails. Only a file that is not there says that none was left.
+Task<Result<FolderHistory>> Read(io::Runtime& runtime, io::Disk& disk) {
+  for (;; co_await io::Sleep(runtime, files::kDiskRetryDelay)) {
+    const Result<std::shared_ptr<io::File>> file = co_await disk.Open(kFoldersLeftPath);
+    if (!file && file.error().kind == ErrorKind::kNotFound) co_return FolderHistory{};
+    if (!file) continue;
+    const Result<Bytes> stored = co_await (*file)->Read(0, kMostListBytes, io::Lane::kRead);
+    if (stored)
+      co_return catalog::layout::FromValue<FolderHistory>(kFoldersLeftPath, stored->view());
+  }
+}
+
+bool KeepsList(const Volume& volume) { return volume.folder.id() && !volume.stranger; }
 
 bool WasCopied(const FolderHistory& history, const KnownFolder& folder) {
   return std::ranges::count(history.folders, KnownFolder{folder.id, folder.place, kCopied}) > 0;
@@ -52,10 +72,16 @@ Task<FolderHistory> FolderHistorian::Recall() const {
   io::Runtime& runtime = context_.runtime;
   FolderHistory all;
   for (const Volume& volume : volumes_.all()) {
-    const Result<Bytes> stored = co_await io::WithTimeout(
-        runtime, kDiskLimit, files::ReadWhole(runtime, volume.disk, kFoldersLeftPath, 4 * kKiB));
-    if (!stored) continue;
-    const auto left = catalog::layout::FromValue<FolderHistory>(kFoldersLeftPath, stored->view());
+    Result<FolderHistory> left = co_await io::WithTimeout(
+        runtime, KeepsList(volume) ? kRecallLimit : kDiskLimit, Read(runtime, volume.disk));
+    if (!left && KeepsList(volume)) {
+      spdlog::warn(
+          "the list of this host's former data folders in {} can't be read: {}. Purges will name "
+          "them as {}. Once all have been wiped or destroyed, say so with --give-up-folder {}",
+          volume.path, left.error().message, ToString(catalog::kFurtherFolders),
+          ToString(catalog::kFurtherFolders));
+      left = FolderHistory{{{.id = catalog::kFurtherFolders, .state = kLeft}}};
+    }
     for (const KnownFolder& folder : left.value_or(FolderHistory{}).folders) {
       if (std::ranges::count(all.folders, folder) == 0) all.folders.push_back(folder);
     }
@@ -63,10 +89,11 @@ Task<FolderHistory> FolderHistorian::Recall() const {
   co_return all;
 }
 
-Task<> FolderHistorian::Store(FolderHistory left) const {
-  for (const Volume& volume : volumes_.all()) {
-    if (!volume.folder.id() || volume.stranger) continue;
-    std::ignore = co_await io::WithTimeout(context_.runtime, kDiskLimit, Write(volume.disk, left));
+Task<> FolderHistorian::Store() {
+  for (const Volume* volume : std::exchange(unstored_, {})) {
+    if (!co_await io::WithTimeout(context_.runtime, kDiskLimit,
+                                  Write(volume->disk, LeftOf(noted_))))
+      unstored_.push_back(volume);
   }
 }
 
@@ -93,10 +120,15 @@ Task<Result<>> FolderHistorian::Note() {
     NEAP_CO_TRY(co_await TellRecords(before, after));
     NEAP_CO_TRY(co_await catalog::ReplaceFolderHistory(consensus, context_.self, known, next));
   }
-  if (!LeftOf(before).folders.empty() || !LeftOf(next).folders.empty())
-    co_await Store(LeftOf(next));
+  if (!LeftOf(before).folders.empty() || !LeftOf(next).folders.empty()) {
+    unstored_.clear();
+    for (const Volume& volume : volumes_.all()) {
+      if (KeepsList(volume)) unstored_.push_back(&volume);
+    }
+  }
   noted_ = std::move(next);
   noted_present_ = found.present.size();
+  co_await Store();
   co_return {};
 }
 

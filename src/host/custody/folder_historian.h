@@ -5,7 +5,7 @@
 // that may lie there, and only after that does the history, and then the label, take the new place.
 //
 // The folders that it has left are also kept in those that it uses, so that they outlast the
-// catalog.
+// catalog. A list that can't be read then stands for folders that nobody can name.
 #pragma once
 
 #include <optional>
@@ -27,12 +27,12 @@ class FolderHistorian {
   Task<Result<>> NoteChanges();
   // Also for when the catalog may have been lost.
   Task<Result<>> Note();
+  // Writes the list of those that were left to the folders that have yet to take it.
+  Task<> Store();
 
  private:
   [[nodiscard]] std::vector<catalog::Seat> Present() const;
   Task<catalog::FolderHistory> Recall() const;
-  // As far as the disks allow. The catalog has it too, and each start tries again.
-  Task<> Store(catalog::FolderHistory left) const;
   Task<Result<>> TellRecords(const catalog::FolderHistory& before,
                              const catalog::FolderHistory& after);
 
@@ -40,6 +40,7 @@ class FolderHistorian {
   replication::Context& context_;
   catalog::FolderHistory noted_;
   std::optional<std::size_t> noted_present_;
+  std::vector<const Volume*> unstored_;
 };
 
 }  // namespace neap::host

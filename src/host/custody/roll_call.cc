@@ -90,6 +90,7 @@ Task<> RollCall::AwaitIds() {
 Task<> RollCall::Keep() {
   for (std::uint64_t listings = std::max<std::uint64_t>(directory_.listings(), 1);;) {
     co_await io::Sleep(context_.runtime, kLongestPause);
+    co_await historian_.Store();
     const std::uint64_t now = directory_.listings();
     if (noted_ == Wanted() && now <= listings) continue;
     if (!co_await historian_.Note()) continue;
