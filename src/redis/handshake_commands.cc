@@ -2,8 +2,8 @@
 #include "redis/arguments.h"
 #include "redis/first_login.h"
 #include "redis/limits.h"
+#include "redis/listed_slots.h"
 #include "redis/session_commands.h"
-#include "redis/spanning.h"
 
 namespace neap::redis {
 namespace {
@@ -95,7 +95,8 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   }
   session.tenant = std::move(*tenant);
   session.cluster_client = parsed.cluster;
-  session.slots_at_login = parsed.cluster ? ListedSlots(session) : SlotSet();
+  session.seat.presence().shard_channels.Update(session);
+  session.slots_at_login = parsed.cluster ? SlotsLedHere(*session.tenant) : SlotSet();
   if (parsed.family) session.profile.family = static_cast<FamilyIndex>(*parsed.family);
   co_return true;
 }

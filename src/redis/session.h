@@ -65,6 +65,7 @@ struct Subscriptions {
   std::set<pubsub::Topic> topics;
   std::size_t sharded = 0;
   std::size_t size_bytes = 0;
+  Departures departures;
   // Those that match a channel on which a sentinel announces, with that channel.
   std::multimap<pubsub::Topic, std::string_view> announced;
   std::shared_ptr<pubsub::Member> member;  // Of its host's listener.
@@ -180,7 +181,7 @@ struct Session {
   Lanes lanes{*this};
   PartitionIndex partition = 0;          // Where Submit last sent it.
   std::optional<SlotSet> scanned_slots;  // Those with which a cluster client's SCAN began.
-  SlotSet slots_at_login;                // Its ListedSlots then.
+  SlotSet slots_at_login;                // Those that this host led then.
   std::optional<tenancy::Window::Place> intake;
   Watches watches;
   FailedBlock failed_block;

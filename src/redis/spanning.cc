@@ -4,6 +4,7 @@
 #include "base/rare.h"
 #include "redis/arguments.h"
 #include "redis/blocking.h"
+#include "redis/listed_slots.h"
 #include "redis/merged_listing.h"
 #include "redis/reply_reader.h"
 #include "redis/session.h"
@@ -261,19 +262,13 @@ Task<Result<>> ScanPage(Coverage& coverage, SlotSet slots, Footer& footer) {
   co_return {};
 }
 
-Task<Result<>> Combine(Coverage& coverage, Footer& footer) {
-  Session& session = coverage.session();
+Task<Result<>> Combine(Coverage& coverage, const SlotSet& listed, Footer& footer) {
   const Args args = coverage.step().args;
-  if (args[0] == kScanStep) {
-    // Its map may be as old as its connection, and lack the hosts that those slots have gone to.
-    // SCAN may give a key twice, but must miss none.
-    const SlotSet slots = ListedSlots(session).With(session.slots_at_login);
-    return ScanPage(coverage, session.scanned_slots.value_or(slots), footer);
-  }
+  if (args[0] == kScanStep) return ScanPage(coverage, listed, footer);
   if (args[0] == kCountStep || args[0] == kCountFamiliesStep)
-    return RunAlike(coverage, ListedSlots(session), footer);
-  if (IsWord(args[0], "keys")) return List(coverage, ListedSlots(session), {});
-  if (IsWord(args[0], "randomkey")) return PickKey(coverage, ListedSlots(session));
+    return RunAlike(coverage, listed, footer);
+  if (IsWord(args[0], "keys")) return List(coverage, listed, {});
+  if (IsWord(args[0], "randomkey")) return PickKey(coverage, listed);
   if (IsWord(args[0], "range")) {
     const std::size_t limit = args.size() == 5 ? ParseInteger(args[4]).value_or(0) : SIZE_MAX;
     return List(coverage, SlotSet::All(), {.with_values = true, .limit = limit});
@@ -284,25 +279,13 @@ Task<Result<>> Combine(Coverage& coverage, Footer& footer) {
 
 }  // namespace
 
-SlotSet ListedSlots(Session& session) {
-  if (!session.cluster_client) return SlotSet::All();
-  const std::shared_ptr<const SlotMap> map = session.tenant->map();
-  if (map->stretches().size() == 1) return SlotSet::All();
-  SlotSet led;
-  for (const auto& [slots, partition] : map->stretches()) {
-    if (session.tenant->LeadsHere(partition)) led.ranges.push_back(slots);
-  }
-  return led;
-}
-
 Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending sending) {
-  // It may lead a partition that its map lacks.
-  if (session.cluster_client) co_await session.tenant->RefreshMap();
   const Bytes encoded(nullptr, session.batch.encoded_steps());
   Coverage coverage(session, Decoder(encoded).Take<Step>(), session.batch.access(),
                     header.room_bytes, sending.repeat);
   Footer footer{.steps_done = 1};
-  NEAP_CO_TRY(co_await Combine(coverage, footer));
+  NEAP_CO_LET(const SlotSet listed, co_await ListedSlots(session, coverage.step().args[0]));
+  NEAP_CO_TRY(co_await Combine(coverage, listed, footer));
   session.reply().Raw(coverage.refusal());
   co_return footer;
 }

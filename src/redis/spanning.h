@@ -12,9 +12,6 @@ namespace neap::redis {
 // As RunRouted, for a batch whose first step is for all partitions.
 Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending sending);
 
-// Those whose keys it lists and counts. A cluster client asks every shard, and adds them up.
-[[nodiscard]] SlotSet ListedSlots(Session& session);
-
 // The text of that script, if some partition that answers has it.
 Task<std::optional<std::string>> FindScript(Session& session, std::string sha);
 

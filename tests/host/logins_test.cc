@@ -76,6 +76,64 @@ TEST_F(ChangedPassword, WorksAtOnceEvenIfThePrimaryHasYetToHear) {
   EXPECT_TRUE(Writes(Connect(3, "new")));
 }
 
+// Bug 30.170.
+TEST_F(ChangedPassword, EndsThemThoughTheRecordKeepsChanging) {
+  for (std::size_t host = 0; host < kHosts; ++host) Connect(host, "secret");
+  Change(3s);
+  for (const Duration end = world_.elapsed() + 3s + redis::kRevocationTime;
+       world_.elapsed() < end;) {
+    cluster_.Change([](catalog::Database& record) { record.settings.max_bytes += kGiB; });
+    // Each command brings its host's copy of the record up to date.
+    for (redis::Client& client : clients_) client.Send({"GET", "k"});
+    world_.RunFor(20ms);
+  }
+  for (std::size_t host = 0; host < kHosts; ++host) EXPECT_TRUE(clients_[host].closed()) << host;
+}
+
+// Bug 30.178. Host 3 can hear of the change only from the primary.
+class ChangedUnderSubscribers : public ChangedPassword {
+ protected:
+  ChangedUnderSubscribers() {
+    Change(1h);
+    for (const char* password : {"secret", "new"})
+      EXPECT_TRUE(world_.Run(Connect(3, password).Call({"SUBSCRIBE", "news"}, 5s)));
+    cluster_.machine(3).consensus().conditions().reachable = false;
+  }
+
+  void EndTheOld() {
+    cluster_.Change([this](catalog::Database& record) {
+      for (catalog::PasswordHash& password : record.passwords) {
+        if (password.until) password.until = world_.WallTime();
+      }
+    });
+  }
+  void Publish() { EXPECT_TRUE(world_.Run(Connect(0, "new").Call({"PUBLISH", "news", "x"}, 5s))); }
+  void ExpectOnlyTheNewHears() {
+    EXPECT_FALSE(world_.Run(clients_[0].Receive(10s)));
+    EXPECT_TRUE(world_.Run(clients_[1].Receive(10s)));
+  }
+};
+
+TEST_F(ChangedUnderSubscribers, AFarHostClosesItsConnectionsInTime) {
+  redis::Client& idle = Connect(3, "secret");
+  cluster_.machine(3).network().conditions().latency = {600ms, 600ms};
+  world_.RunFor(10s);
+  EndTheOld();
+  world_.RunFor(redis::kRevocationTime);
+  EXPECT_TRUE(idle.closed());
+  Publish();
+  ExpectOnlyTheNewHears();
+}
+
+TEST_F(ChangedUnderSubscribers, AHostThatWasFrozenPassesNothingOnUntilItHasAsked) {
+  cluster_.machine(3).runtime().Pause();
+  EndTheOld();
+  world_.RunFor(redis::kRevocationTime);
+  Publish();
+  cluster_.machine(3).runtime().Resume();
+  ExpectOnlyTheNewHears();
+}
+
 // Bug 20.20. The host whose clocks stand still, whether its wall clock does too, and whether the
 // only other clock that is left is host 1's.
 class Standstill : public ChangedPassword,

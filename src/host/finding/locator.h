@@ -22,11 +22,10 @@ struct Route {
 
   catalog::Database record;
   Uptime looked_up{};
-  std::uint64_t timed_version = 0;  // Of the last record for whose sake the time was made sure of.
-  bool from_catalog = false;        // When it was last looked up.
-  bool used = false;                // Someone has given its password here.
-  bool sought = false;              // The hosts are being asked for it, or were a moment ago.
-  bool shut = false;                // It was dropped, and its connections have had time to hear so.
+  bool from_catalog = false;  // When it was last looked up.
+  bool used = false;          // Someone has given its password here.
+  bool sought = false;        // The hosts are being asked for it, or were a moment ago.
+  bool shut = false;          // It was dropped, and its connections have had time to hear so.
 };
 
 // How hard to look for a name.

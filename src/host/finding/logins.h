@@ -3,7 +3,8 @@
 //
 // Only a database's members follow its record in the catalog, and a tenant may be connected to any
 // host. So while it is, that host asks the primary for the record every few seconds. The primary
-// also checks each batch, which covers a host that was frozen or cut off through the change.
+// also checks each batch, which covers a host that was frozen or cut off through the change. A
+// batch that fetches messages is for many logins and carries none, so its answer needs `Vouch`.
 #pragma once
 
 #include <map>
@@ -41,13 +42,19 @@ class Logins {
   Task<bool> AskPrimary(Route& route);
   // The same, but failing that it asks the other members, and then the catalog.
   Task<bool> Update(std::shared_ptr<Route> route);
+  // For a followed route, whose `primary` has just served a batch. If this succeeds, MustClose
+  // knows of every password that had ended there a few seconds ago.
+  Task<Result<>> Vouch(Route& route, NodeName primary);
 
  private:
   struct Follower;
 
+  // Null if the route is not followed.
+  [[nodiscard]] Follower* FollowerOf(const Route& route) const;
   Task<> Poll(std::shared_ptr<Route> route);
+  Task<> PollPatiently(std::shared_ptr<Route> route);
   Task<> CheckTime(Route& route);
-  Task<bool> Ask(NodeName host, Route& route);
+  Task<bool> Ask(NodeName host, Route& route, Duration limit);
 
   replication::Replicas& replicas_;
   replication::Context& context_;

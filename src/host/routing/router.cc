@@ -185,6 +185,8 @@ class Router::Tenant final : public redis::Tenant {
   }
   Task<Result<>> RunIn(redis::PartitionIndex partition, const redis::Batch& batch, std::string& out,
                        redis::Caller* caller) override {
+    if (partition == 0 && batch.login == redis::Login{} && !batch.writes && caller == nullptr)
+      return ReadWithoutLogin(batch, out);
     return partition == 0 ? Run(batch, out, caller) : RunInOther(partition, batch, out, caller);
   }
   [[nodiscard]] bool partitioned() const override {
@@ -205,6 +207,13 @@ class Router::Tenant final : public redis::Tenant {
   [[nodiscard]] Way& way() const { return *way_; }
 
  private:
+  // The primary has checked no password, so `revoked` must be up to date before anyone is told.
+  Task<Result<>> ReadWithoutLogin(const redis::Batch& batch, std::string& out) {
+    NodeName primary;
+    NEAP_CO_TRY(co_await router_.Run(*way_, batch, out, nullptr, &primary));
+    co_return co_await router_.logins_.Vouch(*route_, std::move(primary));
+  }
+
   Task<Result<>> RunInOther(redis::PartitionIndex partition, redis::Batch batch, std::string& out,
                             redis::Caller* caller) {
     std::vector<std::shared_ptr<Way>>& others = way_->others;
