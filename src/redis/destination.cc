@@ -29,6 +29,10 @@ constexpr auto kCounts = std::to_array<Position>({{"eval", 2},
                                                   {"zinterstore", 2},
                                                   {"zdiffstore", 2}});
 
+// Of the first option, for those that may say STORE among them.
+constexpr auto kStoring =
+    std::to_array<Position>({{"sort", 2}, {"georadius", 6}, {"georadiusbymember", 5}});
+
 constexpr auto kWithKeyAfterWord =
     std::to_array<std::string_view>({"bitop", "memory", "object", "xgroup", "xinfo"});
 
@@ -44,9 +48,25 @@ Args OtherKeys(const Signature& signature, Args args) {
   return MovableKeys(signature, args);
 }
 
+// The last one counts. An option's argument may look like an option.
+Args StoredKey(Args options) {
+  Args key;
+  for (std::size_t i = 0; i + 1 < options.size(); ++i) {
+    if (IsWord(options[i], "store") || IsWord(options[i], "storedist")) {
+      key = options.subspan(++i, 1);
+    } else if (IsWord(options[i], "by") || IsWord(options[i], "get")) {
+      ++i;
+    }
+  }
+  return key;
+}
+
 }  // namespace
 
 Args MovableKeys(const Signature& signature, Args args) {
+  const auto* const storing = std::ranges::find(kStoring, signature.name, &Position::command);
+  if (storing != kStoring.end())
+    return StoredKey(args.subspan(std::min(storing->index, args.size())));
   if (!signature.name.starts_with("xread")) return CountedKeys(signature, args);
   for (std::size_t i = 1; i < args.size(); i += IsWord(args[i], "group") ? 3 : 1) {
     if (IsWord(args[i], "streams")) return args.subspan(i + 1, (args.size() - i) / 2);
@@ -56,6 +76,7 @@ Args MovableKeys(const Signature& signature, Args args) {
 
 bool HasMovableKeys(const Signature& signature) {
   return signature.name.starts_with("xread") ||
+         std::ranges::count(kStoring, signature.name, &Position::command) > 0 ||
          std::ranges::count(kCounts, signature.name, &Position::command) > 0;
 }
 
