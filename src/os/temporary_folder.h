@@ -1,4 +1,4 @@
-// os/temporary_folder.h: a new private folder under $TMPDIR, removed with all that it holds.
+// os/temporary_folder.h: a private folder, usually under $TMPDIR, removed with all that it holds.
 #pragma once
 
 #include <cstdlib>
@@ -17,6 +17,9 @@ class TemporaryFolder {
     if (mkdtemp(path.data()) == nullptr) return Refused("create", path);
     return TemporaryFolder(path);
   }
+
+  // For one that its user creates, in a place of its choice.
+  static TemporaryFolder At(std::filesystem::path path) { return TemporaryFolder(std::move(path)); }
 
   TemporaryFolder(TemporaryFolder&& other) noexcept : path_(std::exchange(other.path_, {})) {}
   ~TemporaryFolder() {

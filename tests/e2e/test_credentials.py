@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, neap, refusal, split_address
+from harness import NEAP, Cluster, neap, refusal, split_address
 from test_serve import MACHINES, all_ready, all_up, init, serving
 from tools.local_cluster import wait_until
 
@@ -158,6 +158,24 @@ def test_a_run_that_was_killed_between_key_and_certificate_is_run_again(deploy, 
     wait_until(lambda: done in neap("credentials", command, "--dir", fleet.site,
                                     check=False).stdout)
     assert fleet.cluster.json("status")["catalog"] == "ok"
+
+
+def test_a_renewal_that_is_killed_leaves_no_secret_outside_the_site(tmp_path, port):
+    """Bug 30.177."""
+    site, scratch = tmp_path / "site", tmp_path / "scratch"
+    init(site, port)
+    scratch.mkdir()
+    before = set(site.rglob("*"))
+    etcd = json.loads((site / "cluster.json").read_text())["etcd"][0]
+    with socket.create_server(split_address(etcd.rpartition("/")[2])):
+        with subprocess.Popen([NEAP, "credentials", "renew", "--dir", site],
+                              env={**os.environ, "TMPDIR": str(scratch)}) as command:
+            wait_until(lambda: any(scratch.rglob("cert.pem"))
+                       or any((site / "authority").rglob("cert.pem")))
+            command.kill()
+    assert not list(scratch.iterdir())
+    neap("credentials", "renew", "--dir", site)
+    assert set(site.rglob("*")) == before
 
 
 def test_a_certificate_that_is_ending_is_named_and_renewed(deploy):

@@ -23,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kCatalogLimit = 5s;
+constexpr Duration kTrialLifetime = 24h;  // The machines' clocks may be wrong.
 
 struct CredentialsOptions {
   std::string dir;
@@ -74,14 +75,15 @@ Task<Result<std::set<std::string>>> FindOtherMachines(admin::Cluster& cluster,
 }
 
 // Asks the cluster with credentials that `authority` has just issued. The operator's own may have
-// ended, or be half written by a run that was killed.
+// ended, or be half written by a run that was killed. This run may be killed too, so they lie in
+// the authority's folder, which has the secret anyway, and the next run removes them.
 template <class T>
 Result<T> AskUnder(const fs::path& authority, const ClusterFile& file,
                    const std::function<Task<Result<T>>(admin::Cluster&)>& ask) {
-  NEAP_LET(const auto trial, os::TemporaryFolder::Create("neap-credentials"));
+  const os::TemporaryFolder trial = os::TemporaryFolder::At(authority / "trial");
   os::Access access = file.access;
   access.credentials = trial.path();
-  NEAP_TRY(os::IssueCredentials(authority, access.credentials, {}));
+  NEAP_TRY(os::IssueCredentials(authority, access.credentials, {}, kTrialLifetime));
   NEAP_LET(const auto environment, os::Environment::Open(access));
   admin::Cluster cluster(environment->runtime(), environment->network(), environment->consensus(),
                          {.seeds = Seeds(file), .patience = kCatalogLimit});
