@@ -21,4 +21,4 @@ If the slot comes back meanwhile, or no new primary answers in 5 s, a subscriber
 
 **Tests.** `ClusterClientTest.AShardChannelIsHeardOnlyWhereItsSlotIsLed` and the two after it, and `test_a_sharded_subscriber_follows_its_slot`, with both libraries.
 
-**Cost.** A cluster client misses the messages from a move until it has subscribed again, a quarter of a second or so, and `SPUBLISH` counts it meanwhile. Before, one that never fetched a new map missed none. If a child goes straight to another host, the old one withholds only once its own map has the child, which can take 2 s.
+**Cost.** A cluster client misses the messages from a move until it has subscribed again, 0.2 to 0.3 s with either library on loopback, and `SPUBLISH` counts it meanwhile. Before, one that never fetched a new map missed none. If a child goes straight to another host, the old one withholds only once its own map has the child, which can take 2 s.

@@ -150,6 +150,9 @@ class Tenant {
   // Asks the primary, which fails it if the password has been changed. Then families() counts every
   // one that was added before this call, and Backend::Locate names that primary or a later one.
   virtual Task<Result<>> Refresh() = 0;
+  // The fewest in-sync followers of any partition that it has written to, or else the first's. It
+  // asks their primaries, since only they know at once that they have gone on without one.
+  virtual Task<Result<std::size_t>> CountFollowers() = 0;
   [[nodiscard]] virtual Login login() const = 0;
   // The password that it gave has been changed, and any overlap is over. Or its database was
   // dropped a while ago.

@@ -20,18 +20,14 @@ Task<> Wait(Session& session, Args args) {
   }
   const Result<Duration> timeout = ToTimeout(args.back(), kMilliseconds);
   if (!timeout) co_return session.reply().Error(timeout.error().message);
-  // Only the primary knows at once that it has gone on without a backup.
-  if (const Result<> fresh = co_await session.tenant->Refresh(); !fresh)
-    co_return session.reply().Error(NotDone(fresh.error()));
-  const auto where =
-      co_await session.commons.backend.Locate(session.tenant->name(), session.tenant->id());
+  const Result<std::size_t> followers = co_await session.tenant->CountFollowers();
   Writer reply = session.reply();
-  if (!where) co_return reply.Error(NotDone(where.error()));
+  if (!followers) co_return reply.Error(NotDone(followers.error()));
   if (IsWord(args[0], "waitaof")) {
     reply.Array(2);
     reply.Integer(1);
   }
-  reply.Integer(where->followers.size());
+  reply.Integer(*followers);
 }
 
 void Config(Session& session, Args args) {

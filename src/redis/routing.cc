@@ -5,6 +5,7 @@
 #include "redis/destination.h"
 #include "redis/endpoint.h"
 #include "redis/reply_reader.h"
+#include "redis/script/flushes.h"
 #include "redis/session.h"
 #include "redis/spanning.h"
 
@@ -69,15 +70,25 @@ Task<Result<>> Relay(Tenant& tenant, std::vector<Publication> messages, std::str
 
 // EVAL leaves its script only in the partition where it ran.
 Task<Result<>> FetchScript(Session& session, Header& header, std::string sha) {
-  const std::optional<std::string> text = co_await FindScript(session, sha);
+  const Header there{.room_bytes = kGuaranteedBytes, .partition = header.partition};
+  std::string flush;
+  if (session.commons.runtime.format() >= Format::kV7) {
+    PendingBatch ask;
+    ask.Add(Access::kRead, 0, std::array{kLastFlushStep});
+    std::string reply;
+    NEAP_CO_TRY(co_await RunInPartition(session, ask, there, {.repeat = true}, reply));
+    std::string_view rest = reply;
+    flush = std::to_string(TakeNumber(rest));
+  }
+  NEAP_CO_LET(const std::optional<std::string> text, co_await FindScript(session, sha, flush));
   if (!text) {
     header.absent_scripts.push_back(std::move(sha));
     co_return {};
   }
   Rare<"redis: a script is copied to another partition">();
   PendingBatch keep;
-  keep.Add(Access::kRestate, 0, std::array<std::string_view, 2>{kKeepScriptStep, *text});
-  const Header there{.room_bytes = kGuaranteedBytes, .partition = header.partition};
+  const std::array<std::string_view, 3> words{kKeepScriptStep, *text, flush};
+  keep.Add(Access::kRestate, 0, Args(words).first(flush.empty() ? 2 : 3));
   std::string nothing;
   NEAP_CO_TRY(co_await RunInPartition(session, keep, there, {.repeat = true}, nothing));
   co_return {};

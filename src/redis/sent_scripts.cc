@@ -48,8 +48,10 @@ void NoteText(Session& session, std::string_view text) {
 }
 
 Task<Result<bool>> IsStored(Session& session, std::string_view sha) {
-  if (session.tenant->partitioned())
-    co_return (co_await FindScript(session, std::string(sha))).has_value();
+  if (session.tenant->partitioned()) {
+    NEAP_CO_LET(const auto text, co_await FindScript(session, std::string(sha)));
+    co_return text.has_value();
+  }
   PendingBatch steps;
   steps.Add(Access::kRestate, 0, std::array<std::string_view, 3>{"script", "exists", sha});
   Batch batch = steps.Seal({.room_bytes = kGuaranteedBytes});

@@ -1,6 +1,7 @@
 #include "redis/slot_check.h"
 
 #include "redis/destination.h"
+#include "redis/script/flushes.h"
 #include "redis/slot_counts.h"
 
 namespace neap::redis {
@@ -11,7 +12,7 @@ namespace {
 bool Spans(const Signature& signature, Args args, Within within) {
   if (signature.keys != Keys::kNone) return false;
   if (signature.name == "pubsub") return within != Within::kPipeline;
-  if (signature.name == kFindScriptStep) return true;
+  if (signature.name == kFindScriptStep || signature.name == kFlushScriptsStep) return true;
   return signature.name == "script" && (within == Within::kPipeline || !IsWord(args[1], "load"));
 }
 

@@ -7,6 +7,7 @@
 #include "redis/listed_slots.h"
 #include "redis/merged_listing.h"
 #include "redis/reply_reader.h"
+#include "redis/script/flushes.h"
 #include "redis/session.h"
 
 namespace neap::redis {
@@ -16,8 +17,6 @@ constexpr std::size_t kPartitionsAtOnce = 64;
 // A page ends where the first partition's part of it does, and the others' further keys are read
 // again. With fewer keys from each, most would be.
 constexpr std::size_t kLeastScannedKeys = 16;
-// Most clients load a script that is not found, so a partition that is down need not be awaited.
-constexpr Duration kScriptSearchLimit = 1s;
 
 // One partition's answer.
 struct Part {
@@ -188,6 +187,26 @@ Task<Result<>> FindScripts(Coverage& coverage) {
   co_return {};
 }
 
+// The first partition numbers the flush. See script/flushes.h.
+Task<Result<>> FlushScripts(Coverage& coverage, Footer& footer) {
+  Session& session = coverage.session();
+  std::int64_t number = 0;
+  const auto take = [&](Part part) -> Task<Result<>> {
+    std::string_view rest = part.reply.view();
+    number = std::max<std::int64_t>(number, TakeNumber(rest));
+    co_return {};
+  };
+  coverage.step().args = {kFlushScriptsStep};
+  NEAP_CO_TRY(co_await coverage.Run(session.tenant->map()->slots().front(), take));
+  if (!coverage.refusal().empty()) co_return {};
+  const std::string flush = std::to_string(number);
+  coverage.step().args.push_back(flush);
+  const Result<> flushed = co_await RunAlike(coverage, SlotSet::All(), footer);
+  if (flushed || flushed.error().kind == ErrorKind::kUnknown) co_return flushed;
+  co_return Fail(ErrorKind::kUnknown, "only some partitions are known to have done it: {}",
+                 flushed.error().message);
+}
+
 Breather BreatherOf(Session& session) {
   return [&session](std::size_t bytes) { return session.seat.pace.Breathe(bytes); };
 }
@@ -274,6 +293,10 @@ Task<Result<>> Combine(Coverage& coverage, const SlotSet& listed, Footer& footer
     return List(coverage, SlotSet::All(), {.with_values = true, .limit = limit});
   }
   if (IsWord(args[0], "script") && IsWord(args[1], "exists")) return FindScripts(coverage);
+  if (IsWord(args[0], "script") && IsWord(args[1], "flush") && IsFlushMode(args.subspan(2)) &&
+      coverage.session().commons.runtime.format() >= Format::kV7) {
+    return FlushScripts(coverage, footer);
+  }
   return RunAlike(coverage, SlotSet::All(), footer);
 }
 
@@ -290,15 +313,26 @@ Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending
   co_return footer;
 }
 
-Task<std::optional<std::string>> FindScript(Session& session, std::string sha) {
-  Coverage coverage(session, {0, {kFindScriptStep, sha}}, Access::kRead, 2 * kMaxScriptBytes,
-                    /*repeat=*/true);
+Task<Result<std::optional<std::string>>> FindScript(Session& session, std::string sha,
+                                                    std::string flush) {
+  Step step{0, {kFindScriptStep, sha}};
+  if (!flush.empty()) step.args.push_back(flush);
+  Coverage coverage(session, std::move(step), Access::kRead, 2 * kMaxScriptBytes, /*repeat=*/true);
+  // One that has it need not wait for one that is silent.
+  const Promise<Result<>> found;
   Bytes reply;
-  std::ignore = co_await io::WithTimeout(session.commons.runtime, kScriptSearchLimit,
-                                         FindAny(coverage, SlotSet::All(), reply));
+  const auto take = [&](Part part) -> Task<Result<>> {
+    if (IsNullReply(part.reply.view())) co_return {};
+    reply = std::move(part.reply);
+    found.Set({});
+    co_return {};
+  };
+  const Result<> searched = co_await WhenEither(coverage.Run(SlotSet::All(), take), found.Get());
   std::string_view rest = reply.view();
-  if (rest.empty() || IsNullReply(rest)) co_return std::nullopt;
-  co_return std::string(TakeBulk(rest));
+  if (!rest.empty()) co_return std::string(TakeBulk(rest));
+  if (searched && coverage.refusal().empty()) co_return std::nullopt;
+  co_return Fail(ErrorKind::kUnavailable, "a partition that may have the script is silent: {}",
+                 searched ? "it refused to look" : searched.error().message);
 }
 
 }  // namespace neap::redis

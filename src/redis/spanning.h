@@ -12,7 +12,9 @@ namespace neap::redis {
 // As RunRouted, for a batch whose first step is for all partitions.
 Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending sending);
 
-// The text of that script, if some partition that answers has it.
-Task<std::optional<std::string>> FindScript(Session& session, std::string sha);
+// The text of that script, if some partition has it. It fails if one that may have it is silent.
+// With the number of a `flush`, partitions that this has yet to reach don't count.
+Task<Result<std::optional<std::string>>> FindScript(Session& session, std::string sha,
+                                                    std::string flush = "");
 
 }  // namespace neap::redis

@@ -1,4 +1,6 @@
 // Plain clients of a partitioned database.
+#include "admin/splitting.h"
+#include "redis/script/job.h"
 #include "tests/admin/routed.h"
 
 namespace neap::admin {
@@ -100,6 +102,28 @@ TEST_F(RoutingTest, ABlockedClientIsWokenInItsKeysPartition) {
   EXPECT_THAT(Items(tenant.Receive(100ms)), ElementsAre(key, "1-1", "f", "v"));
 }
 
+// Bug 30.22.
+TEST_F(RoutingTest, WaitCountsTheFollowersOfThePartitionsThatWereWritten) {
+  const Partitions records = Records();
+  const std::vector<NodeName>& firsts = records[0].config.in_sync;
+  for (std::uint32_t partition = 1; partition < kPartitions; ++partition) {
+    for (const NodeName& host : records[partition].config.in_sync) {
+      if (std::ranges::count(firsts, host) > 0 || host == records[partition].config.primary)
+        continue;
+      host::Tenant tenant = Connect(LeaderOf(0));
+      Kill({NumberOf(host)});
+      EXPECT_THAT(Pipe(tenant, {{"SET", KeyIn(0), "v"},
+                                {"WAIT", "2", "0"},
+                                {"SET", KeyIn(partition), "v"},
+                                {"WAIT", "2", "0"},
+                                {"WAITAOF", "1", "2", "0"}}),
+                  ElementsAre("OK", "2", "OK", "1", "[1 1]"));
+      return;
+    }
+  }
+  FAIL() << "all partitions have the same followers";
+}
+
 TEST_F(RoutingTest, ListingsAndCountsCoverEveryPartitionInOrder) {
   host::Tenant tenant = Connect(0);
   EXPECT_EQ(tenant.Do({"RANDOMKEY"}), "(nil)");
@@ -127,6 +151,56 @@ TEST_F(RoutingTest, ListingsAndCountsCoverEveryPartitionInOrder) {
                             {"KEYS", "*"}}),
               ElementsAre("OK", "OK", "1", "key08999", "OK", StartsWith("["), "OK", "OK", "[d]",
                           "OK", "[]"));
+}
+
+// Bug 30.64.
+TEST_F(RoutingTest, AScriptIsNotCalledMissingWhileThePartitionThatHasItIsSilent) {
+  Fill("v");
+  const std::vector<NodeName> firsts = Records()[0].config.in_sync;
+  std::uint32_t other = 1;
+  while (std::ranges::count(firsts, Records().at(other).config.primary) > 0) ++other;
+  host::Tenant tenant = Connect(LeaderOf(0));
+  ASSERT_EQ(tenant.Do({"EVAL", kGet, "1", KeyIn(other)}), "v");
+  rig.machine(LeaderOf(other)).runtime().Pause();
+  EXPECT_EQ(tenant.Do({"EVALSHA", kShaOfGet, "1", KeyIn(0)}), "v");
+}
+
+// Bug 30.63.
+TEST_F(RoutingTest, AFlushIsNotUndoneByACopyFromAPartitionThatItHasYetToReach) {
+  Fill("v");
+  std::uint32_t other = 1;
+  while (LeaderOf(other) == LeaderOf(0)) ++other;
+  const std::size_t door = (LeaderOf(other) + 1) % Rig::kHosts == LeaderOf(0)
+                               ? (LeaderOf(0) + 1) % Rig::kHosts
+                               : (LeaderOf(other) + 1) % Rig::kHosts;
+  host::Tenant flusher = Connect(door);
+  host::Tenant caller = Connect(LeaderOf(0));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(flusher.Do({"SCRIPT", "LOAD", kGet}), kShaOfGet);
+    ASSERT_EQ(caller.Do({"DBSIZE"}), "5");
+    rig.machine(door).network().Cut(rig.machine(LeaderOf(other)).network());
+    flusher.Send({"SCRIPT", "FLUSH"});
+    world.RunFor(50ms);
+    caller.Send({"EVALSHA", kShaOfGet, "1", KeyIn(0)});
+    world.RunFor(50ms);
+    rig.machine(door).network().HealAll();
+    ASSERT_EQ(flusher.Receive(), "OK");
+    caller.Receive();
+    EXPECT_EQ(caller.Do({"SCRIPT", "EXISTS", kShaOfGet}), "[0]");
+  }
+}
+
+TEST_F(RoutingTest, ScriptsAreFoundInOtherPartitionsAfterAFlushAndASplit) {
+  host::Tenant tenant = Connect(0);
+  ASSERT_EQ(tenant.Do({"SCRIPT", "FLUSH"}), "OK");
+  rig.Must(ChangePartitions(Operator(), "big", {.count = 2 * kPartitions}));
+  for (int i = 0; i < 30; ++i) {
+    const std::string text = fmt::format("return {}", i);
+    const redis::script::Sha sha = redis::script::ShaOf(text);
+    ASSERT_EQ(tenant.Do({"EVAL", text, "1", text}), std::to_string(i));
+    EXPECT_EQ(tenant.Do({"EVALSHA", {sha.begin(), sha.end()}, "1", KeyIn(0)}), std::to_string(i));
+    world.RunFor(30s);
+  }
 }
 
 TEST_F(RoutingTest, ACursorWorksOnAnyHostWithPartitionsOrWithout) {

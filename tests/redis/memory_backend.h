@@ -249,6 +249,9 @@ class MemoryBackend final : public Backend {
     [[nodiscard]] bool dropped() const override { return false; }
 
     Task<Result<>> Refresh() override { co_return {}; }
+    Task<Result<std::size_t>> CountFollowers() override {
+      co_return database_.whereabouts.followers.size();
+    }
     [[nodiscard]] bool LeadsHere(PartitionIndex /*partition*/) const override {
       return name_ == "acme";
     }

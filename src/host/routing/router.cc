@@ -179,8 +179,25 @@ class Router::Tenant final : public redis::Tenant {
   [[nodiscard]] redis::Login login() const override { return login_; }
   [[nodiscard]] bool revoked() const override { return router_.logins_.MustClose(login_, *route_); }
   [[nodiscard]] bool dropped() const override { return route_->record.dropped; }
-  Task<Result<>> Refresh() override { return router_.Refresh(*this); }
+  Task<Result<>> Refresh() override { return router_.Refresh(*way_, login_); }
+  Task<Result<std::size_t>> CountFollowers() override {
+    constexpr std::size_t kAtOnce = 64;
+    std::vector<redis::PartitionIndex> partitions(written_.begin(), written_.end());
+    if (partitions.empty()) partitions.push_back(0);
+    std::size_t fewest = SIZE_MAX;
+    const auto count = [&](std::size_t i) -> Task<Result<>> {
+      const bool first = partitions[i] == 0;
+      Way& way = first ? *way_ : *way_->others[partitions[i]];
+      NEAP_CO_TRY(co_await router_.Refresh(way, first ? login_ : login_for_others_));
+      fewest =
+          std::min(fewest, std::max<std::size_t>(way.route->record.config.in_sync.size(), 1) - 1);
+      co_return {};
+    };
+    NEAP_CO_TRY(co_await ForEach(partitions.size(), kAtOnce, count));
+    co_return fewest;
+  }
   Task<Result<>> Run(const redis::Batch& batch, std::string& out, redis::Caller* caller) override {
+    if (batch.writes && caller != nullptr) written_.insert(0);
     return router_.Run(*way_, batch, out, caller);
   }
   Task<Result<>> RunIn(redis::PartitionIndex partition, const redis::Batch& batch, std::string& out,
@@ -203,9 +220,6 @@ class Router::Tenant final : public redis::Tenant {
     return way_->partitions().FindLeader(partition);
   }
 
-  [[nodiscard]] const std::shared_ptr<Route>& route() const { return route_; }
-  [[nodiscard]] Way& way() const { return *way_; }
-
  private:
   // The primary has checked no password, so `revoked` must be up to date before anyone is told.
   Task<Result<>> ReadWithoutLogin(const redis::Batch& batch, std::string& out) {
@@ -222,6 +236,7 @@ class Router::Tenant final : public redis::Tenant {
       NEAP_CO_LET(const std::shared_ptr<Route> route, co_await way_->partitions().Find(partition));
       others[partition] = router_.WayOf(route);
     }
+    if (batch.writes && caller != nullptr) written_.insert(partition);
     if (dropped()) co_return Fail(ErrorKind::kNotFound, "the database was dropped");
     if (batch.login != redis::Login{}) batch.login = login_for_others_;
     co_return co_await router_.Run(*others[partition], batch, out, caller);
@@ -233,6 +248,7 @@ class Router::Tenant final : public redis::Tenant {
   redis::Login login_for_others_;
   std::shared_ptr<void> following_;
   std::shared_ptr<Way> way_;
+  std::set<redis::PartitionIndex> written_;
 };
 
 std::shared_ptr<Router::Way> Router::WayOf(const std::shared_ptr<Route>& route) {
@@ -384,21 +400,22 @@ void Router::OnGlanced(DbId db) {
 }
 
 // Only a batch shows who leads: a host that is cut off may think that it does.
-Task<Result<>> Router::Refresh(const Tenant& tenant) {
+Task<Result<>> Router::Refresh(Way& way, redis::Login login) {
+  Route& route = *way.route;
   redis::Batch nothing = redis::PendingBatch().Seal({});
-  nothing.login = tenant.login();
+  nothing.login = login;
   std::string out;
   NodeName primary;
-  NEAP_CO_TRY(co_await Run(tenant.way(), nothing, out, nullptr, &primary));
-  if (const replication::Replica* const own = replicas_.Find(tenant.id());
+  NEAP_CO_TRY(co_await Run(way, nothing, out, nullptr, &primary));
+  if (const replication::Replica* const own = replicas_.Find(route.record.id);
       own != nullptr && primary == context_.self) {
-    tenant.route()->Learn(own->record());
+    route.Learn(own->record());
     co_return {};
   }
   const Result<catalog::Database> record =
-      co_await context_.links.Call(primary, FindDatabase{tenant.name()}, kRequestLimit);
+      co_await context_.links.Call(primary, FindDatabase{route.record.name}, kRequestLimit);
   if (!record) co_return Fail(ErrorKind::kUnavailable, "{} cannot be reached", primary);
-  tenant.route()->Learn(*record);
+  route.Learn(*record);
   co_return {};
 }
 

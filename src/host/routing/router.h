@@ -102,7 +102,7 @@ class Router final : public redis::Backend {
   Task<Result<>> Run(Way& way, const redis::Batch& batch, std::string& out, redis::Caller* caller,
                      NodeName* served_by = nullptr);
   [[nodiscard]] std::shared_ptr<Way> WayOf(const std::shared_ptr<Route>& route);
-  Task<Result<>> Refresh(const Tenant& tenant);
+  Task<Result<>> Refresh(Way& way, redis::Login login);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);

@@ -4,6 +4,7 @@
 
 #include "engine/quota.h"
 #include "redis/limits.h"
+#include "redis/script/flushes.h"
 #include "redis/script/job.h"
 #include "redis/script/sandbox.h"
 #include "redis/script/sandboxes.h"
@@ -156,6 +157,11 @@ Task<Result<>> Load(Call& call) {
   co_return {};
 }
 
+void DeleteScripts(engine::Transaction& transaction) {
+  transaction.DeleteRange(transaction.hidden_family(),
+                          {std::string(1, kScriptMark), std::string(1, kScriptMark + 1)});
+}
+
 Task<Result<>> Script(Call& call) {
   engine::Transaction& transaction = call.transaction;
   const Args rest = call.args.subspan(2);
@@ -173,13 +179,50 @@ Task<Result<>> Script(Call& call) {
   if (!IsWord(call.args[1], "flush"))
     co_return UnknownSubcommand(call.args, "SCRIPT LOAD, EXISTS, FLUSH and KILL");
   if (!IsFlushMode(rest)) co_return Refusal("ERR SCRIPT FLUSH only support SYNC|ASYNC option");
-  transaction.DeleteRange(transaction.hidden_family(),
-                          {std::string(1, kScriptMark), std::string(1, kScriptMark + 1)});
+  DeleteScripts(transaction);
   call.reply.Ok();
   co_return {};
 }
 
+// Among the scripts, so that no quota refuses it, but too long for any SHA to name.
+std::string FlushKey() { return KeyOf("") + std::string(sizeof(script::Sha) + 2, '-'); }
+
+// The number of the last flush, or zero if it will be forgotten within that time.
+Task<Result<std::int64_t>> LastFlush(Call& call, std::chrono::milliseconds lasting = {}) {
+  const std::string key = FlushKey();
+  NEAP_CO_LET(const Found stored,
+              co_await call.transaction.Get(call.transaction.hidden_family(), key));
+  if (!stored || stored->expiry < call.PeekTime() + lasting) co_return 0;
+  co_return ParseInteger(stored->bytes.view()).value_or(0);
+}
+
+Task<Result<>> Flush(Call& call) {
+  NEAP_CO_LET(const std::int64_t last, co_await LastFlush(call));
+  const bool numbered = call.args.size() > 1;
+  const std::int64_t number =
+      numbered ? std::max(last, ParseInteger(call.args[1]).value_or(0))
+               : std::max<std::int64_t>(last + 1, call.PeekTime().time_since_epoch().count());
+  DeleteScripts(call.transaction);
+  call.transaction.Put(call.transaction.hidden_family(), FlushKey(), std::to_string(number),
+                       call.MovableLifeStart().value_or(call.PeekTime()) + 2 * kLongestFlush);
+  numbered ? call.reply.Ok() : call.reply.Integer(number);
+  co_return {};
+}
+
+Task<Result<>> TellLastFlush(Call& call) {
+  NEAP_CO_LET(const std::int64_t last, co_await LastFlush(call, kLongestFlush));
+  call.reply.Integer(last);
+  co_return {};
+}
+
 Task<Result<>> Find(Call& call) {
+  if (call.args.size() > 2) {
+    NEAP_CO_LET(const std::int64_t last, co_await LastFlush(call));
+    if (last < ParseInteger(call.args[2])) {
+      call.reply.Null();
+      co_return {};
+    }
+  }
   const std::string key = KeyOf(call.args[1]);
   NEAP_CO_LET(const Found stored,
               co_await call.transaction.Get(call.transaction.hidden_family(), key));
@@ -188,6 +231,10 @@ Task<Result<>> Find(Call& call) {
 }
 
 Task<Result<>> Keep(Call& call) {
+  if (call.args.size() > 2) {
+    NEAP_CO_LET(const std::int64_t last, co_await LastFlush(call, kLongestFlush));
+    if (last > ParseInteger(call.args[2])) co_return {};
+  }
   engine::Transaction& transaction = call.transaction;
   NEAP_CO_LET(const std::string key, KeyOfText(call, call.args[1]));
   NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
@@ -199,8 +246,10 @@ Task<Result<>> Keep(Call& call) {
 
 std::span<const DataCommand> ScriptSteps() {
   static constexpr auto kSteps = std::to_array<DataCommand>({
-      {{kFindScriptStep, 2, Access::kRead}, Find},
-      {{kKeepScriptStep, 2, Access::kRestate}, Keep},
+      {{kFindScriptStep, -2, Access::kRead}, Find},
+      {{kKeepScriptStep, -2, Access::kRestate}, Keep},
+      {{kFlushScriptsStep, -1, Access::kRestate}, Flush},
+      {{kLastFlushStep, 1, Access::kRead}, TellLastFlush},
   });
   return kSteps;
 }
