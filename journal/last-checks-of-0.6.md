@@ -82,7 +82,7 @@ So **10,000 fresh seeds do not pass.** None of the five lost data.
 
 | seed | what it is |
 | --- | --- |
-| 29101224 | [29.2](bugs/29.2-a-purge-by-a-lagging-time.md), open: a purge spared a key that had just expired |
+| 29101224 | [29.2](bugs/29.2-a-purge-by-a-lagging-time.md), open at the release: a purge spared a key that had just expired |
 | 29101241 | [29.190](bugs/29.190-a-check-that-met-a-restart.md), a fault of the check, which is mended |
 | 29101523 | 11.14, open: two replicas, while the only other host was being drained |
 | 29102441 | The kind of 11.12, open: a purge was 3.3 s late at a slow primary, at an interval of 8 s |

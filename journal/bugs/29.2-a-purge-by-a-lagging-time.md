@@ -1,13 +1,17 @@
-# 29.2: A purge spares a key that has just expired (open)
+# 29.2: A purge spared a key that had just expired
 
-**Found by** seed 29101224 on 1c360849.
+**Found by** seed 29101224 on 1c360849. A model that had not written the code then showed a wider form on real processes.
 
-One host of three had started with a clock that was 0.9 s slow, and it led the database. Another was down, and the third had just restarted. A key expired, and half a second later `db purge --wait` began. It ended with the value still in a file.
+A purge goes by the database's time. That lags while clocks differ, so that no key ends early. In the seed only two clocks were heard, 0.9 s apart, and `db purge --wait` left a key that had expired half a second before. After all hosts had stood still for 10 s, it left one that had expired 9 s before.
 
-A purge goes by the database's time. That lags while only two clocks are heard and they differ, so that no key ends early. By that time the key had yet to expire.
-In the directed test the lag is 0.39 s, and the time that the purge reports is that earlier one, so a receipt would be true. Deletes and overwrites are dated by the same time, and are not spared. With an error of 2 s that test does not show it.
+**Fix.** What must not be early goes by the earliest time, and what must not be late by the latest. The primary reports how far its time may lag. A purge waits until that much has passed, or the doubt is over, for 3 s at most. One that had to go ahead without knowing, or with no primary, asks again once it is done, and runs a second time if it fell short.
 
-**No fix has been tried.** The purge could go by the latest time that it may be, `PrimaryClock::lag()`. But the other clock may be a year fast, so the purge would have to wait until the doubt ends, and then ask again.
-That changes a message of the primary's, and makes purges wait where they work today.
+A first try waited 2 s, and still failed on real processes. A host doubts a leap of its clock for just that long, and its peers hear afterwards. Until they have, what the primary last heard from them can outvote its own clock, so that counts as a lag too.
 
-The simulation's check is unchanged. `OneWrongClock.NorShouldItSpareAKeyThatHasJustExpired` is the expected failure.
+The purge could have gone by the latest time at once. But one clock may be a year fast, and every slice would then be due for a year.
+
+**Test.** `OneWrongClock.NorDoesItSpareAKeyThatHasJustExpired`.
+
+**Cost.** While clocks differ, `db purge` takes up to 3 s longer. So it does while the primary's own clock is over a second fast.
+
+**What is left.** If two clocks differ by more than that for the whole purge, nothing says which is right. The purge then covers expiries through the earlier time, which is the one that it prints. A primary of 0.6 reports no lag.

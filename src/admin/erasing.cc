@@ -12,6 +12,7 @@
 #include "admin/waiting.h"
 #include "admin/whole_view.h"
 #include "catalog/replacing.h"
+#include "clock/own_clock.h"
 #include "control/partition_keeper.h"
 #include "purge/holders.h"
 #include "purge/kept_by_import.h"
@@ -71,6 +72,9 @@ struct Target {
   Instant time{};
   bool dated = false;   // A primary gave it. Otherwise it is what the clocks said.
   bool marked = false;  // The record asks the primary to date it.
+  // The latest that the database's time may have been when the purge began, if a primary has said.
+  std::optional<Instant> latest;
+  Duration lag{};  // As in ReplicaReport.
 };
 
 Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id);
@@ -122,7 +126,12 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
   if (reports && !reports->empty()) {
     const host::ReplicaReport& report = reports->front();
     if (report.database_time && report.last.epoch >= record.config.epoch) {
-      co_return Target{*report.database_time + clock::kInstant, true};
+      // After a pause, what it has heard of the other clocks may be too early, and outvote its own.
+      const Instant time_of_day = report.setback.TimeOfDay(*report.database_time);
+      const Duration outvoted = report.wall_time.value_or(time_of_day) - time_of_day;
+      co_return Target{.time = *report.database_time + clock::kInstant,
+                       .dated = true,
+                       .lag = std::max(report.lag, outvoted > clock::kSlack ? outvoted : 0us)};
     }
   }
   // The primary's clock may be this far ahead of the others, and still be right.
@@ -131,9 +140,23 @@ Task<Result<Target>> ChooseTarget(Cluster& cluster, DbId id) {
   co_return Target{time};
 }
 
-// Stores a request to purge what has been deleted so far, and sets `target` for it.
+// While clocks differ the database goes by the earliest, so that no key ends too soon. A purge
+// must take what had expired by the latest, so it waits until that time has come or the doubt is
+// over. One clock may be a year fast, so it does not wait long.
+Task<Result<Target>> AwaitTarget(Cluster& cluster, DbId id, Uptime began) {
+  constexpr Duration kLongestDoubt = clock::kDoubt + 1s;
+  constexpr Duration kLookPause = 100ms;
+  for (io::Runtime& runtime = cluster.runtime();; co_await io::Sleep(runtime, kLookPause)) {
+    const Duration waited = runtime.Now() - began;
+    NEAP_CO_LET(Target target,
+                co_await cluster.Persevere([&] { return ChooseTarget(cluster, id); }));
+    if (target.dated && target.lag <= waited) target.latest = target.time + target.lag - waited;
+    if (!target.dated || target.latest || waited >= kLongestDoubt) co_return target;
+  }
+}
+
+// Stores a request to purge what has been deleted so far.
 Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target) {
-  NEAP_CO_LET(target, co_await cluster.Persevere([&] { return ChooseTarget(cluster, id); }));
   target.marked = !target.dated;
   co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
     if (record.dropped) return {};
@@ -160,9 +183,19 @@ struct Requested {
 Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait) {
   Purge purge;
   Target& target = request.target;
-  const Instant first = target.time;
+  Instant first = target.time;
   if (wait) {
-    NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, request.stored.id, target));
+    const DbId id = request.stored.id;
+    NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, id, target));
+    // It went ahead without knowing how late it was, which the primary may know by now.
+    if (!target.latest && !purge.view.record.dropped) {
+      NEAP_CO_LET(Target again, co_await AwaitTarget(cluster, id, request.began));
+      if (again.latest > target.time) {
+        first = std::max(first, *again.latest);
+        NEAP_CO_TRY(co_await Request(cluster, id, target = again));
+        NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, id, target));
+      }
+    }
     purge.reached = true;
   } else {
     purge.view = co_await View(cluster, request.stored);
@@ -183,11 +216,13 @@ Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait
 // A child that appears meanwhile may have begun from its parent's files before they were purged.
 Task<Result<std::vector<Purge>>> PurgeEach(Cluster& cluster, Partitions found, bool wait) {
   std::map<DbId, Requested> requests;
+  const Uptime began = cluster.runtime().Now();
   for (;;) {
     // All are asked before any is waited for.
     NEAP_CO_TRY(co_await ForEachPartition(found.size(), [&](std::size_t i) -> Task<Result<>> {
       if (requests.contains(found[i].id)) co_return {};
-      Requested& request = requests[found[i].id] = {cluster.runtime().Now()};
+      Requested& request = requests[found[i].id] = {began};
+      NEAP_CO_LET(request.target, co_await AwaitTarget(cluster, found[i].id, request.began));
       NEAP_CO_LET(request.stored, co_await Request(cluster, found[i].id, request.target));
       co_return {};
     }));

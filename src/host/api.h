@@ -123,6 +123,7 @@ struct ReplicaReport {
   static constexpr std::size_t kFieldsInV3 = 23;
   static constexpr std::size_t kFieldsInV4 = 24;
   static constexpr std::size_t kFieldsInV5 = 25;
+  static constexpr std::size_t kFieldsInV6 = 28;
   static constexpr bool kAdvisory = true;
 
   DbId id{};
@@ -158,6 +159,7 @@ struct ReplicaReport {
   std::uint64_t foreign_bytes = 0;  // About so many of `bytes` are other partitions' keys.
   // Its host has yet to tell the catalog of its folders, so it may have left one behind.
   bool folders_untold = false;
+  Duration lag{};  // How far `database_time` may be behind, while clocks differ.
 
   // It needs the record.
   [[nodiscard]] bool HasStored(std::uint64_t version) const {

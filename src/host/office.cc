@@ -82,7 +82,10 @@ ReplicaReport Describe(const Replica& replica, bool with_record) {
   if (Primary* const primary = replica.primary()) {
     report.role = Role::kPrimary;
     report.serving = report.obstacle.empty();
-    if (report.serving) report.database_time = primary->Now();
+    if (report.serving) {
+      report.database_time = primary->Now();
+      report.lag = std::max(primary->Lag(), Duration::zero());
+    }
     if (primary->engine() != nullptr) report.engine = primary->engine()->Report();
   }
   report.setback = store.setback();  // Last, since asking the time may bring one to light.

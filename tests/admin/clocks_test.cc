@@ -1,6 +1,5 @@
 // One machine's wrong clock has one vote, whatever runs on that machine.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/backup_folder.h"
@@ -86,9 +85,8 @@ TEST_F(OneWrongClock, ThatIsSlowAndTheOperatorsTooSparesNoDeletion) {
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
-// While only two clocks are heard and they differ, the database's time lags, and a purge goes by
-// that. The time that it reports is true, and the next purge takes the key.
-TEST_F(OneWrongClock, NorShouldItSpareAKeyThatHasJustExpired) {
+// Bug 29.2. While only two clocks are heard and they differ, the database's time lags.
+TEST_F(OneWrongClock, NorDoesItSpareAKeyThatHasJustExpired) {
   Rest();
   for (const std::size_t host : {0, 3, 4}) rig.machine(host).Kill();
   rig.world().consensus().SetOwnClock(false);
@@ -111,12 +109,6 @@ TEST_F(OneWrongClock, NorShouldItSpareAKeyThatHasJustExpired) {
   rig.Start(2);
   const Purge purge = rig.world().Run(purged.Get()).value();
   ASSERT_TRUE(purge.done());
-  const std::vector<std::string> left = rig.Search("a-doomed-value");
-  EXPECT_TRUE(left.empty() || purge.requested < ends);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(left, IsEmpty()) << "bug 29.2", "bug 29.2");
-
-  rig.world().RunFor(10s);
-  rig.Must(PurgeDatabase(rig.admin(), "acme", /*wait=*/true));
   EXPECT_THAT(rig.Search("a-doomed-value"), IsEmpty());
 }
 
