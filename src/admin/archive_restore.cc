@@ -61,11 +61,6 @@ Task<Result<>> CheckLog(Cluster& cluster, archive::Log log) {
   });
 }
 
-bool NeverServed(const Database& copy) {
-  return copy.origin &&
-         (copy.partitioning ? !copy.partitioning->created : copy.config.in_sync.empty());
-}
-
 // The copy that was begun from that source, if it never got its data.
 Task<Result<>> DropIfUnfinished(Cluster& cluster, std::string name, std::uint64_t source) {
   NEAP_CO_LET(Database copy, co_await cluster.catalog().Find(std::move(name)));
@@ -130,6 +125,11 @@ Task<Result<archive::Vault>> OpenVault(Cluster& cluster, const archive::OpenStor
 
 }  // namespace
 
+bool NeverServed(const Database& copy) {
+  return copy.origin &&
+         (copy.partitioning ? !copy.partitioning->created : copy.config.in_sync.empty());
+}
+
 Task<Result<archive::Vault>> OpenOwnArchive(Cluster& cluster, archive::OpenStore open_store) {
   NEAP_CO_LET(catalog::Archive settings, RequireArchive(cluster.directory().settings()));
   Result<archive::Vault> vault = co_await OpenVault(cluster, open_store, settings);
@@ -169,7 +169,8 @@ Task<Result<Routes>> FindMoment(Cluster& cluster, const archive::Vault& vault, D
   std::optional<Instant> stored;
   if (!at && left_out.empty()) stored = co_await NewestStored(cluster, source);
   Result<Routes> routes = co_await FindRoutesKnowing(vault, source, at, stored);
-  if (!routes && routes.error().kind == ErrorKind::kNotFound && !left_out.empty())
+  if (!routes && routes.error().kind == ErrorKind::kNotFound && !left_out.empty() &&
+      !source.archiving.replaced_by)
     routes.error().message += fmt::format(". It is not archived, since {}", left_out);
   if (!routes || !at || !routes->short_of_it) co_return routes;
   // A database stays as it was dropped, if the archive got that far.

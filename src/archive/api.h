@@ -14,6 +14,9 @@ namespace neap::archive {
 
 // What the archive has of one database.
 struct Holding {
+  static constexpr std::size_t kFieldsInV6 = 11;
+  static constexpr bool kAdvisory = true;
+
   DbId id{};
   // By the database's time. It is Instant::max() if no object has any data.
   Instant purged_through = purge::kUnknown;
@@ -29,6 +32,8 @@ struct Holding {
   // From its primary: the age of the oldest change that can't be restored, or zero.
   std::optional<Duration> behind;
   std::string trouble;
+  // Its primary has yet to learn what earlier ones stored, so it may be further behind.
+  bool unsure = false;
 
   [[nodiscard]] bool empty() const { return purged_through == Instant::max() && snapshots == 0; }
 };
@@ -68,10 +73,34 @@ struct TryArchive {
 // moment that stands for that. With `to`, it need only be possible to restore it to there.
 struct CatchUp {
   static constexpr rpc::Type kType = 154;
+  static constexpr std::size_t kFieldsInV6 = 2;
   static constexpr Duration kLongest = 5s;
   using Reply = Instant;
   DbId id{};
   std::optional<replication::Position> to;
+  // From format 7. It waits this much longer while a slow store is all that it waits for.
+  Duration longer{};
+};
+
+struct Scrubbed {
+  std::uint64_t epoch = 0;
+  Uptime asked;
+  bool whole = false;          // All that its newest moment needs has been read back since then.
+  std::uint64_t progress = 0;  // It rises with each object that is read, or uploaded to mend it.
+  std::uint64_t flaws = 0;     // How often it has had to be mended.
+  std::string loss;
+  std::string trouble;
+};
+
+// From format 7, to a primary. It reads its partition back from the store, and uploads again what
+// is missing or damaged. To wait for longer, give back the `epoch` and `asked` of the reply.
+struct Scrub {
+  static constexpr rpc::Type kType = 160;
+  static constexpr Duration kLongest = 1s;
+  using Reply = Scrubbed;
+  DbId id{};
+  std::uint64_t epoch = 0;
+  Uptime asked;
 };
 
 // To a partition's primary. Whether it has anything that is later than its database's last mark.

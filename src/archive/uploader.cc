@@ -29,7 +29,8 @@ void Uploader::Adopt(const Contents& contents, std::uint64_t series,
                        stamp.position > contents.snapshots.back().stamp.position;
     std::uint64_t& parts = unbroken[{file, stamp}];
     if (!stays || stamp.series != series || number != parts) continue;
-    if (++parts > progress_[file].parts) progress_[file] = {stamp, parts};
+    // Of two whole copies, the later was uploaded because the earlier is damaged.
+    if (++parts >= progress_[file].parts) progress_[file] = {stamp, parts};
   }
 }
 
@@ -95,8 +96,9 @@ Task<Result<>> Uploader::UploadFile(const Vault& vault, FileInfo file, Duration 
       std::ignore = co_await files_.Verify(db_, file);  // Which has a damaged copy repaired.
       part = Fail(ErrorKind::kDamaged, "a file was damaged when it was read for the archive");
     }
-    // Nothing can have been claimed of a file that this host still has.
+    // Nothing can have been claimed of a file that a primary still has.
     const auto unless_purged = [&]() -> Task<Result<Bytes>> {
+      NEAP_CO_TRY(co_await confirm_());
       co_return files_.Find(db_, file.id) ? part : Purged();
     };
     Result<> stored = part.map([](const Bytes&) {});
@@ -105,6 +107,7 @@ Task<Result<>> Uploader::UploadFile(const Vault& vault, FileInfo file, Duration 
     NEAP_CO_TRY(stored);
     if (uploaded) continue;
     ++progress.parts;
+    ++parts_uploaded_;
     uplink_.uploaded_bytes += part->size();
   }
   kept_.erase(file.id);

@@ -12,12 +12,12 @@
 namespace neap::torture {
 namespace {
 
-constexpr const char* kName = "undone";
 constexpr const char* kPassword = "secret";
 constexpr std::uint32_t kKeys = 3;
 constexpr int kMostCopies = 12;
 constexpr Duration kTimeError = 200ms;  // As docs/promises.md allows.
 constexpr Duration kFurthestBack = 4s;
+constexpr Duration kSurelyKept = 8s;  // Less than the archive's --keep.
 constexpr Duration kPatience = 5s;
 constexpr Duration kPause = 500ms;
 constexpr Duration kServeWithin = 30s;
@@ -28,6 +28,10 @@ std::string Key(std::size_t number) {
   int key = 0;
   while (!slots.Contains(SlotOf(std::to_string(key)))) ++key;
   return std::to_string(key);
+}
+
+bool SaysThatItIsGone(std::string_view reply) {
+  return reply.starts_with("WRONGPASS") || reply.starts_with("ERR the database was dropped");
 }
 
 // Whether it is starting, or has a failed folder for which it will be restarted.
@@ -56,7 +60,9 @@ Task<> Rewinds::Live() {
       std::ignore =
           co_await Restore(cluster_.world().WallTime() - random.Between(0s, kFurthestBack));
     } else {
+      rewinding_ = true;
       std::ignore = co_await Rewind();
+      rewinding_ = false;
     }
   }
 }
@@ -78,7 +84,12 @@ Task<> Rewinds::Write() {
     const std::size_t number = steps_.size();
     steps_.push_back({cluster_.world().WallTime()});
     std::vector<std::string> append{"APPEND", Key(number % kKeys), fmt::format("{} ", number)};
-    const bool done = (co_await Send(kName, std::move(append))).has_value();
+    const Result<std::string> sent = co_await Send(kName, std::move(append));
+    const bool done = sent.has_value();
+    // Under format 6, the loss of the catalog at a switch loses the name.
+    if (!done && cluster_.catalog_losses == 0 && SaysThatItIsGone(sent.error().message))
+      Note(Fail(ErrorKind::kDamaged, "a rewound database is said to be gone\n{}",
+                sent.error().message));
     if (done) steps_[number].acknowledged = cluster_.world().WallTime();
     co_await io::Sleep(runtime_, done ? runtime_.random().Between(0s, 100ms) : kPause);
   }
@@ -124,7 +135,11 @@ Task<Result<>> Rewinds::Rewind() {
   NEAP_CO_LET(const Numbers now, co_await Read(kName));
   CheckMoment(now, rewound.moment.value_or(to), steps_[first].sent);
 
-  NEAP_CO_LET(const Numbers undone, co_await Restore(rewound.undo_to));
+  const Result<Numbers> restored = co_await Restore(rewound.undo_to);
+  if (!restored && restored.error().kind == ErrorKind::kDamaged &&
+      cluster_.world().WallTime() - rewound.undo_to < kSurelyKept)
+    Note(Fail(ErrorKind::kDamaged, "a rewind can't be undone\n{}", restored.error().message));
+  NEAP_CO_LET(const Numbers undone, restored);
   for (std::size_t number = 0; number < end && !cluster_.clock_has_stepped; ++number) {
     if (steps_[number].acknowledged != Instant::max() && !now.contains(number) &&
         !undone.contains(number))
