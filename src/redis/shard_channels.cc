@@ -97,7 +97,7 @@ Task<ShardChannels::Partitions> ShardChannels::LedElsewhere(Tenant& tenant, Part
     if (!leader->here) {
       elsewhere.insert(asked[i]);
       placed_.insert(asked[i]);
-    } else if (!tenant.LeadsHere(asked[i])) {
+    } else if (!tenant.partitioned() && !tenant.LeadsHere(asked[i])) {
       placed_.erase(asked[i]);  // An ordinary database that another of this host's loops has.
     }
     co_return {};
