@@ -4,8 +4,10 @@
 #include "base/rare.h"
 #include "redis/arguments.h"
 #include "redis/blocking.h"
+#include "redis/listed_slots.h"
 #include "redis/merged_listing.h"
 #include "redis/reply_reader.h"
+#include "redis/script/flushes.h"
 #include "redis/session.h"
 
 namespace neap::redis {
@@ -15,8 +17,6 @@ constexpr std::size_t kPartitionsAtOnce = 64;
 // A page ends where the first partition's part of it does, and the others' further keys are read
 // again. With fewer keys from each, most would be.
 constexpr std::size_t kLeastScannedKeys = 16;
-// Most clients load a script that is not found, so a partition that is down need not be awaited.
-constexpr Duration kScriptSearchLimit = 1s;
 
 // One partition's answer.
 struct Part {
@@ -187,6 +187,26 @@ Task<Result<>> FindScripts(Coverage& coverage) {
   co_return {};
 }
 
+// The first partition numbers the flush. See script/flushes.h.
+Task<Result<>> FlushScripts(Coverage& coverage, Footer& footer) {
+  Session& session = coverage.session();
+  std::int64_t number = 0;
+  const auto take = [&](Part part) -> Task<Result<>> {
+    std::string_view rest = part.reply.view();
+    number = std::max<std::int64_t>(number, TakeNumber(rest));
+    co_return {};
+  };
+  coverage.step().args = {kFlushScriptsStep};
+  NEAP_CO_TRY(co_await coverage.Run(session.tenant->map()->slots().front(), take));
+  if (!coverage.refusal().empty()) co_return {};
+  const std::string flush = std::to_string(number);
+  coverage.step().args.push_back(flush);
+  const Result<> flushed = co_await RunAlike(coverage, SlotSet::All(), footer);
+  if (flushed || flushed.error().kind == ErrorKind::kUnknown) co_return flushed;
+  co_return Fail(ErrorKind::kUnknown, "only some partitions are known to have done it: {}",
+                 flushed.error().message);
+}
+
 Breather BreatherOf(Session& session) {
   return [&session](std::size_t bytes) { return session.seat.pace.Breathe(bytes); };
 }
@@ -261,61 +281,58 @@ Task<Result<>> ScanPage(Coverage& coverage, SlotSet slots, Footer& footer) {
   co_return {};
 }
 
-Task<Result<>> Combine(Coverage& coverage, Footer& footer) {
-  Session& session = coverage.session();
+Task<Result<>> Combine(Coverage& coverage, const SlotSet& listed, Footer& footer) {
   const Args args = coverage.step().args;
-  if (args[0] == kScanStep) {
-    // Its map may be as old as its connection, and lack the hosts that those slots have gone to.
-    // SCAN may give a key twice, but must miss none.
-    const SlotSet slots = ListedSlots(session).With(session.slots_at_login);
-    return ScanPage(coverage, session.scanned_slots.value_or(slots), footer);
-  }
+  if (args[0] == kScanStep) return ScanPage(coverage, listed, footer);
   if (args[0] == kCountStep || args[0] == kCountFamiliesStep)
-    return RunAlike(coverage, ListedSlots(session), footer);
-  if (IsWord(args[0], "keys")) return List(coverage, ListedSlots(session), {});
-  if (IsWord(args[0], "randomkey")) return PickKey(coverage, ListedSlots(session));
+    return RunAlike(coverage, listed, footer);
+  if (IsWord(args[0], "keys")) return List(coverage, listed, {});
+  if (IsWord(args[0], "randomkey")) return PickKey(coverage, listed);
   if (IsWord(args[0], "range")) {
     const std::size_t limit = args.size() == 5 ? ParseInteger(args[4]).value_or(0) : SIZE_MAX;
     return List(coverage, SlotSet::All(), {.with_values = true, .limit = limit});
   }
   if (IsWord(args[0], "script") && IsWord(args[1], "exists")) return FindScripts(coverage);
+  if (IsWord(args[0], "script") && IsWord(args[1], "flush") && IsFlushMode(args.subspan(2)) &&
+      coverage.session().commons.runtime.format() >= Format::kV7) {
+    return FlushScripts(coverage, footer);
+  }
   return RunAlike(coverage, SlotSet::All(), footer);
 }
 
 }  // namespace
 
-SlotSet ListedSlots(Session& session) {
-  if (!session.cluster_client) return SlotSet::All();
-  const std::shared_ptr<const SlotMap> map = session.tenant->map();
-  if (map->stretches().size() == 1) return SlotSet::All();
-  SlotSet led;
-  for (const auto& [slots, partition] : map->stretches()) {
-    if (session.tenant->LeadsHere(partition)) led.ranges.push_back(slots);
-  }
-  return led;
-}
-
 Task<Result<Footer>> RunSpanning(Session& session, const Header& header, Sending sending) {
-  // It may lead a partition that its map lacks.
-  if (session.cluster_client) co_await session.tenant->RefreshMap();
   const Bytes encoded(nullptr, session.batch.encoded_steps());
   Coverage coverage(session, Decoder(encoded).Take<Step>(), session.batch.access(),
                     header.room_bytes, sending.repeat);
   Footer footer{.steps_done = 1};
-  NEAP_CO_TRY(co_await Combine(coverage, footer));
+  NEAP_CO_LET(const SlotSet listed, co_await ListedSlots(session, coverage.step().args[0]));
+  NEAP_CO_TRY(co_await Combine(coverage, listed, footer));
   session.reply().Raw(coverage.refusal());
   co_return footer;
 }
 
-Task<std::optional<std::string>> FindScript(Session& session, std::string sha) {
-  Coverage coverage(session, {0, {kFindScriptStep, sha}}, Access::kRead, 2 * kMaxScriptBytes,
-                    /*repeat=*/true);
+Task<Result<std::optional<std::string>>> FindScript(Session& session, std::string sha,
+                                                    std::string flush) {
+  Step step{0, {kFindScriptStep, sha}};
+  if (!flush.empty()) step.args.push_back(flush);
+  Coverage coverage(session, std::move(step), Access::kRead, 2 * kMaxScriptBytes, /*repeat=*/true);
+  // One that has it need not wait for one that is silent.
+  const Promise<Result<>> found;
   Bytes reply;
-  std::ignore = co_await io::WithTimeout(session.commons.runtime, kScriptSearchLimit,
-                                         FindAny(coverage, SlotSet::All(), reply));
+  const auto take = [&](Part part) -> Task<Result<>> {
+    if (IsNullReply(part.reply.view())) co_return {};
+    reply = std::move(part.reply);
+    found.Set({});
+    co_return {};
+  };
+  const Result<> searched = co_await WhenEither(coverage.Run(SlotSet::All(), take), found.Get());
   std::string_view rest = reply.view();
-  if (rest.empty() || IsNullReply(rest)) co_return std::nullopt;
-  co_return std::string(TakeBulk(rest));
+  if (!rest.empty()) co_return std::string(TakeBulk(rest));
+  if (searched && coverage.refusal().empty()) co_return std::nullopt;
+  co_return Fail(ErrorKind::kUnavailable, "a partition that may have the script is silent: {}",
+                 searched ? "it refused to look" : searched.error().message);
 }
 
 }  // namespace neap::redis

@@ -111,7 +111,7 @@ class Router final : public redis::Backend {
                      NodeName* served_by = nullptr);
   Task<Result<>> RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch, std::string& out);
   [[nodiscard]] std::shared_ptr<Way> WayOf(const std::shared_ptr<Route>& route);
-  Task<Result<>> Refresh(const Tenant& tenant);
+  Task<Result<>> Refresh(Way& way, redis::Login login);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
                                    const replication::Replica* replica, std::size_t misses) const;
   Task<> AwaitNews(DbId id, io::Patience& patience);
