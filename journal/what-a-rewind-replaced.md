@@ -8,15 +8,16 @@ So the loss of the catalog made [four bugs](bugs/30.121-a-rewind-and-a-lost-cata
 ## How it works
 
 1. With writes stopped and archived, the command puts a **claim** in the copy's record: the name, the version of the original's record, and the list of **forerunners**. It waits until a host of the copy has stored that.
-2. The deciding swap is as before, but needs that claim. If the original's record moves on instead, the copy's primary withdraws the claim within 3 s.
+2. The deciding swap is as before, but needs that claim, and marks it as won in the same transaction. If the original's record moves on instead, the copy's primary withdraws the claim within 3 s.
 3. A rebuild makes the tombstones again from the list. Restores, purges, backups and the archive's janitor read them as they always did.
-4. A rebuild takes a claim as won if the original's record says so. It also does if the original has gone with no later record, and every host has answered. With a silent host, that needs `--accept-loss`, and is listed among the losses.
+4. A rebuild takes a claim as won if the original's record says so, or the claim has that mark and the original has no later record. If a silent host may have one, that needs `--accept-loss`, and is listed among the losses.
+5. With neither record, an original that is all there goes on. If any of it has gone, both sides stay frozen until the operator revives one.
 
 `catalog::Resolve` follows `replaced_by`. For the second or so before the copy has the name, logins and commands wait.
 
 ## Options
 
-Only the last was built.
+Only the last was built, and later the first was added to it.
 
 | option | why not |
 | --- | --- |
@@ -33,6 +34,8 @@ Only the last was built.
 - Each forerunner is some 40 bytes in the record of the first partition, which is in each of its archived objects. So the list ends at 64. After a rebuild, `db rewind` reaches no further back than that.
 - A rewind under format 6 has no list, so a rebuild still loses its undo. A proof now asks every host for such a database's predecessors, a backup goes by the notes of usage, and `doctor` no longer advises dropping a copy whose original is missing.
 
-## A wrong guess
+## Wrong guesses
+
+At first an original that had gone was taken as proof of the swap. But [a drop makes it go too](bugs/31.153-a-rewind-decided-by-absence.md).
 
 The first swap did not check the claim. Of two runs of one rewind, the slower could store an older claim, the primary withdraw that, and the faster then decide with none. That was found by reading.

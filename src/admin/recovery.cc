@@ -117,7 +117,7 @@ class Rebuild {
                      "the file `directory` in its first data folder. Mend that and run this again, "
                      "or do without them with --accept-loss");
     }
-    const Strays strays(survey_, accept_loss_);
+    const Strays strays(survey_, accept_loss_, consent_.revive);
     tombstones_ = LostTombstones(survey_, strays, TimeOf(survey_));
     if (accept_loss_) PlanUnprovedRewinds(strays);
     for (const std::string& name : consent_.revive) {
@@ -238,9 +238,9 @@ class Rebuild {
       if (!claim || !strays.HasWonItsClaim(view.record) || cautious.HasWonItsClaim(view.record))
         continue;
       losses_.push_back(fmt::format(
-          "{}: a rewind that was cut off at its switch counts as done, and any later writes that "
-          "only {} may have are erased",
-          claim->name, fmt::join(unheard_, ", ")));
+          "{}: a rewind that was cut off at its switch counts as done, which undoes any later "
+          "write, change of password or drop",
+          claim->name));
     }
   }
 

@@ -210,16 +210,10 @@ class Rewinding {
     control::MarkDropped(dropped, cluster_.runtime().WallTime());
     dropped.archiving.state.off_since = std::max(present, first.created) + 1us;
     dropped.archiving.replaced_by = copy;
-    const bool claims = cluster_.runtime().format() >= Format::kV7;
-    if (claims) NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
-    co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy,
-                                 [&](const Database& replacement) -> Result<> {
-                                   NEAP_TRY(check(replacement));
-                                   if (!claims || replacement.archiving.claim ==
-                                                      catalog::NameClaim{first.name, first.version})
-                                     return {};
-                                   return NotYet("the record of {} has just changed", first.name);
-                                 });
+    if (cluster_.runtime().format() < Format::kV7)
+      co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    co_return co_await SwapForClaimant(cluster_.catalog(), first, std::move(dropped), copy, check);
   }
 
   // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.

@@ -82,14 +82,17 @@ Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database reco
   if (!created.record.dropped) {
     co_return Fail(ErrorKind::kInvalid, "a rebuild has just put '{}' back", record.name);
   }
-  // While every name is reserved, this one's owner may be out of sight.
-  const auto claims = [&](const DatabaseView& view) {
-    return !view.in_catalog && view.record.id != record.id && view.record.name == record.name;
-  };
-  if (!survey.marks.reserved.contains(catalog::kEveryName) &&
-      std::ranges::none_of(survey.databases, claims)) {
-    NEAP_CO_TRY(
-        co_await cluster.Persevere([&] { return catalog.SetReserved(record.name, false); }));
+  std::vector<std::string> names{record.name};
+  if (record.archiving.claim) names.push_back(record.archiving.claim->name);
+  for (const std::string& name : names) {
+    const auto claims = [&](const DatabaseView& view) {
+      return !view.in_catalog && view.record.id != record.id && view.record.name == name;
+    };
+    // While every name is reserved, this one's owner may be out of sight.
+    if (survey.marks.reserved.contains(catalog::kEveryName) ||
+        std::ranges::any_of(survey.databases, claims))
+      continue;
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.SetReserved(name, false); }));
   }
   co_return co_await AwaitErased(cluster, record.id);
 }

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "admin/missed_orders.h"
 #include "admin/sight.h"
+#include "catalog/forerunners.h"
 #include "catalog/partitions.h"
 #include "catalog/splits.h"
 
@@ -22,7 +24,7 @@ std::string MayBeLive(const std::string& name) {
 
 // A host that missed a drop remembers an earlier database of some name. Only a later one's record
 // proves that; a clock proves nothing.
-Strays::Strays(const Survey& survey, bool accept_loss)
+Strays::Strays(const Survey& survey, bool accept_loss, std::span<const std::string> revive)
     : survey_(survey), unheard_(UnheardHosts(survey)) {
   const auto note = [this](const catalog::Database& record) {
     succeeded_.insert(record.predecessors.begin(), record.predecessors.end());
@@ -33,27 +35,62 @@ Strays::Strays(const Survey& survey, bool accept_loss)
   for (const DatabaseView& view : survey.databases) note(view.record);
   std::ranges::for_each(survey.erased, note);
   for (const DatabaseView& view : survey.databases) {
-    if (!WasDecided(view, unheard_.empty() || accept_loss)) continue;
-    won_.insert(view.record.id);
-    for (const auto& one : view.record.archiving.forerunners) succeeded_.insert(one.id);
+    const catalog::Database& copy = view.record;
+    const catalog::Archiving& own = copy.archiving;
+    const Decided decided = WasDecided(view, unheard_.empty() || accept_loss);
+    if (decided == Decided::kNo || !own.claim || !own.replaces) continue;
+    if (decided == Decided::kYes || (accept_loss && std::ranges::count(revive, copy.name) > 0)) {
+      won_.insert(copy.id);
+      for (const auto& one : own.forerunners) succeeded_.insert(one.id);
+      continue;
+    }
+    in_doubt_[copy.id] = fmt::format(
+        "it is the copy from a rewind of '{0}' that was cut off, and nothing shows whether that "
+        "replaced '{0}', or '{0}' went on and was dropped or lost. Reviving it finishes the rewind",
+        own.claim->name);
+    in_doubt_[*own.replaces] = fmt::format(
+        "part of it may be gone, and nothing shows whether a rewind replaced it with {}",
+        copy.name);
   }
 }
 
-// The claim was stored while the original took no writes, and all that it had was archived. Only
-// the swap remained, and a claim whose swap fails is soon withdrawn. So if the original has gone
-// without a later record, that swap was made.
-bool Strays::WasDecided(const DatabaseView& copy, bool all_heard) const {
+// Only a record proves the swap. An original that has gone may instead have served on and been
+// dropped, while the copy's hosts were away with their claim.
+Strays::Decided Strays::WasDecided(const DatabaseView& copy, bool all_heard) const {
+  using enum Decided;
   const catalog::Archiving& own = copy.record.archiving;
-  if (!own.claim || !own.replaces || copy.record.dropped) return false;
-  if (!copy.in_catalog && Judge(copy).kind <= kDisowned) return false;
+  if (!own.claim || !own.replaces || copy.record.dropped) return kNo;
+  if (!copy.in_catalog && Judge(copy).kind <= kDisowned) return kNo;
+  const auto by_tombstone = [&](const catalog::Database& tombstone) {
+    return tombstone.archiving.replaced_by == copy.record.id ? kYes : kNo;
+  };
   const auto erased = std::ranges::find(survey_.erased, *own.replaces, &catalog::Database::id);
-  if (erased != survey_.erased.end()) return erased->archiving.replaced_by == copy.record.id;
+  if (erased != survey_.erased.end()) return by_tombstone(*erased);
   const auto original = std::ranges::find(survey_.databases, *own.replaces,
                                           [](const auto& view) { return view.record.id; });
-  if (original == survey_.databases.end()) return all_heard && !succeeded_.contains(*own.replaces);
-  if (original->record.dropped) return original->record.archiving.replaced_by == copy.record.id;
-  return all_heard && !original->in_catalog && original->record.version <= own.claim->version &&
-         Judge(*original).kind == kDisowned;
+  // An earlier rebuild that did not hear of the swap may have let the original go on, on hosts that
+  // are silent now.
+  const Decided by_mark = all_heard ? kYes : kNo;
+  if (original == survey_.databases.end()) {
+    if (succeeded_.contains(*own.replaces)) return kNo;
+    return WasWon(*own.claim) ? by_mark : kInDoubt;
+  }
+  if (original->record.dropped) return by_tombstone(original->record);
+  if (original->in_catalog || original->record.version > ClaimedVersion(*own.claim)) return kNo;
+  const Verdict::Kind kind = Judge(*original).kind;
+  if (kind == kDropped) return kNo;
+  if (WasWon(*own.claim)) return kind == kWhole ? kYes : by_mark;
+  return kind == kDisowned || HasLostAPartition(original->record) ? kInDoubt : kNo;
+}
+
+// The others are dropped as soon as the catalog has the swap, whether or not the first has heard.
+bool Strays::HasLostAPartition(const catalog::Database& first) const {
+  const auto is_left = [&](const DatabaseView& view) {
+    return WholeId(view.record) == first.id && !view.record.dropped &&
+           (view.in_catalog || Judge(view).kind > kDisowned);
+  };
+  return first.partitioning && std::cmp_less(std::ranges::count_if(survey_.databases, is_left),
+                                             first.partitioning->slots.size());
 }
 
 std::span<const DatabaseView> Strays::Named(const std::string& name) const {
@@ -73,6 +110,8 @@ std::span<const DatabaseView> Strays::Named(const std::string& name) const {
 Verdict Strays::Judge(const DatabaseView& view) const {
   const catalog::Database& record = view.record;
   if (record.dropped || succeeded_.contains(WholeId(record))) return {kDropped, "it was dropped"};
+  if (const auto doubt = in_doubt_.find(WholeId(record)); doubt != in_doubt_.end())
+    return {kDisowned, doubt->second};
   // The note shows only that a drop was ordered. A rebuild that did not see it may have undone
   // that.
   if (HasMissed(survey_, record.id, Order::kDropped) ||

@@ -1,6 +1,7 @@
 // admin/strays.h: what the hosts' answers prove about a database that the catalog lacks.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,8 +30,10 @@ struct Verdict {
 // Judges the databases of one survey, which must outlive it.
 class Strays {
  public:
-  // With `accept_loss`, what only silent hosts may know does not keep a rewind undecided.
-  explicit Strays(const Survey& survey, bool accept_loss = false);
+  // With `accept_loss`, what only silent hosts may know does not keep a rewind undecided, and one
+  // that is in doubt counts as done if its copy is named in `revive`.
+  explicit Strays(const Survey& survey, bool accept_loss = false,
+                  std::span<const std::string> revive = {});
 
   [[nodiscard]] Verdict Judge(const DatabaseView& view) const;
   // Whether it is shown not to be a live database that a rebuild has yet to put back. If not, it is
@@ -43,13 +46,17 @@ class Strays {
   }
 
  private:
-  [[nodiscard]] bool WasDecided(const DatabaseView& copy, bool all_heard) const;
+  enum class Decided : std::uint8_t { kNo, kYes, kInDoubt };
+
+  [[nodiscard]] Decided WasDecided(const DatabaseView& copy, bool all_heard) const;
+  [[nodiscard]] bool HasLostAPartition(const catalog::Database& first) const;
   [[nodiscard]] bool ParentAwaits(const catalog::Database& child) const;
 
   const Survey& survey_;
   std::vector<NodeName> unheard_;
   std::set<DbId> succeeded_;  // And first partitions that were dropped, and took the others along.
   std::set<DbId> won_;
+  std::map<DbId, std::string> in_doubt_;  // Both sides of such rewinds, with why.
 };
 
 }  // namespace neap::admin

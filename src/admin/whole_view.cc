@@ -40,13 +40,17 @@ std::string WholeView::WhyIncomplete() const {
 }
 
 bool WholeView::serving() const {
-  return std::ranges::all_of(partitions, &DatabaseView::serving) && WhyIncomplete().empty();
+  return std::ranges::all_of(partitions, &DatabaseView::serving) && WhyIncomplete().empty() &&
+         !front().record.archiving.replaces;
 }
 
 std::string WholeView::WhyNotServing() const {
   if (std::string why = WhyIncomplete(); !why.empty()) return why;
   const auto down = std::ranges::find_if_not(partitions, &DatabaseView::serving);
-  return down == partitions.end() ? "" : AboutPartition(**down, (*down)->WhyNotServing());
+  if (down != partitions.end()) return AboutPartition(**down, (*down)->WhyNotServing());
+  return front().record.archiving.replaces
+             ? "it is the copy from a rewind, and takes no login until it has the database's name"
+             : "";
 }
 
 Size WholeView::TotalBytes() const { return Sum(*this, &DatabaseView::TotalBytes); }

@@ -73,7 +73,7 @@ Task<Result<Instant>> FirstCreated(Catalog& catalog, Database record) {
 
 void ClaimName(Database& copy, const Database& dropped, std::span<const Database> earlier) {
   Archiving& own = copy.archiving;
-  if (!own.replaces || (own.claim && own.claim->version >= dropped.version)) return;
+  if (!own.replaces || (own.claim && ClaimedVersion(*own.claim) >= dropped.version)) return;
   own.claim = {dropped.name, dropped.version};
   own.forerunners = {Summarize(dropped)};
   for (const Database& one : earlier | std::views::take(kMostForerunners - 1))
@@ -86,7 +86,8 @@ Task<Result<>> WithdrawClaim(Catalog& catalog, Database original) {
   NEAP_CO_LET(const Database copy, co_await catalog.Find(NameOfReplacement(original.id)));
   const auto withdraw = [&](Database& record) -> Result<> {
     Archiving& own = record.archiving;
-    if (!own.claim || original.archiving.replaced_by || own.claim->version >= original.version)
+    if (!own.claim || original.archiving.replaced_by ||
+        ClaimedVersion(*own.claim) >= original.version)
       return {};
     own.claim.reset();
     own.forerunners.clear();

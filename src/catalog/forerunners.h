@@ -19,6 +19,14 @@ inline constexpr std::size_t kMostForerunners = 64;
          std::ranges::count(heir.archiving.forerunners, id, &Forerunner::id) > 0;
 }
 
+// The deciding swap sets this bit in the version of the copy's claim. No record's version has it.
+inline constexpr std::uint64_t kClaimWon = std::uint64_t{1} << 63;
+
+[[nodiscard]] inline bool WasWon(const NameClaim& claim) { return claim.version >= kClaimWon; }
+[[nodiscard]] inline std::uint64_t ClaimedVersion(const NameClaim& claim) {
+  return claim.version & ~kClaimWon;
+}
+
 // The first partitions of the databases that this one has replaced, directly or not, as far as the
 // catalog has them. The latest comes first.
 Task<Result<std::vector<Database>>> ReadForerunners(Catalog& catalog, Database record);

@@ -1,5 +1,6 @@
 #include "catalog/replacing.h"
 
+#include "catalog/forerunners.h"
 #include "catalog/layout.h"
 #include "catalog/partition_records.h"
 #include "catalog/record_writes.h"
@@ -95,6 +96,26 @@ Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId
   NEAP_CO_LET(const auto swapped,
               co_await catalog.Swap(std::move(current), std::move(next), std::move(conditions)));
   if (!swapped.applied) co_return Changed(swapped.record);
+  co_return {};
+}
+
+Task<Result<>> SwapForClaimant(Catalog& catalog, Database original, Database dropped, DbId copy_id,
+                               std::function<Result<>(const Database&)> check) {
+  NEAP_CO_LET(Stored copy, co_await Read(catalog, copy_id));
+  NEAP_CO_TRY(check(copy.record));
+  NEAP_CO_LET(Stored stored, co_await Read(catalog, original.id));
+  if (stored.record != original ||
+      copy.record.archiving.claim != NameClaim{original.name, original.version})
+    co_return Changed(original);
+  copy.record.archiving.claim = NameClaim{original.name, original.version | kClaimWon};
+  ++copy.record.version;
+  dropped.version = original.version + 1;
+  std::vector<Item> writes = Writes(copy.record, {});
+  std::ranges::move(Writes(dropped, original.holders), std::back_inserter(writes));
+  std::vector<Item> conditions{std::move(copy.item)};
+  NEAP_CO_LET(const auto swapped, co_await catalog.consensus().SwapIf(
+                                      std::move(conditions), stored.item, std::move(writes)));
+  if (!swapped.applied) co_return Changed(original);
   co_return {};
 }
 

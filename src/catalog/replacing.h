@@ -21,6 +21,11 @@ Task<Result<bool>> ResumeWrites(Catalog& catalog, Database partition, std::uint6
 Task<Result<>> SwapWhile(Catalog& catalog, Database current, Database next, DbId other,
                          std::function<Result<>(const Database&)> check);
 
+// The deciding swap, of `original` for `dropped`. It needs the copy's claim to that very record,
+// and marks it as won, so that the copy's own hosts can prove the swap. It fails as SwapWhile does.
+Task<Result<>> SwapForClaimant(Catalog& catalog, Database original, Database dropped, DbId copy_id,
+                               std::function<Result<>(const Database&)> check);
+
 // Gives the original's name to its replacement, and returns that. The original must no longer be
 // able to serve. Any number of callers may do this at once.
 Task<Result<Database>> PassNameOn(Catalog& catalog, DbId original);

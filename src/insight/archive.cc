@@ -9,14 +9,18 @@
 namespace neap::insight {
 namespace {
 
-// It may be dropped only while the original is there.
+bool IsComplete(const admin::Survey& survey, const catalog::Database& first) {
+  const auto is_live_part = [&](const admin::DatabaseView& view) {
+    return WholeId(view.record) == first.id && view.in_catalog && !view.record.dropped;
+  };
+  return !first.partitioning ||
+         std::cmp_greater_equal(std::ranges::count_if(survey.databases, is_live_part),
+                                first.partitioning->slots.size());
+}
+
+// It may be dropped only while all of the original is there.
 std::string RemedyForCopy(const admin::Survey& survey, const catalog::Database& copy) {
-  const std::optional<DbId> id = copy.archiving.replaces;
-  const auto erased = std::ranges::find(survey.erased, id, &catalog::Database::id);
-  const catalog::Database* original = erased == survey.erased.end() ? nullptr : &*erased;
-  for (const admin::DatabaseView& view : survey.databases) {
-    if (view.record.id == id && view.in_catalog) original = &view.record;
-  }
+  const catalog::Database* const original = OriginalOf(survey, copy);
   if (original == nullptr) {
     return fmt::format(
         "Keep it: the catalog lacks its original, so it may be the only copy. Run `neap catalog "
@@ -28,10 +32,26 @@ std::string RemedyForCopy(const admin::Survey& survey, const catalog::Database& 
         "Keep it: it is now '{0}'. If this lasts, run that `neap db rewind {0}` again.",
         original->name);
   }
+  if (!original->dropped && !IsComplete(survey, *original)) {
+    return fmt::format(
+        "Keep it: '{}' lacks a partition, so this may be the only whole copy. `neap db clone {} "
+        "NAME` serves it again.",
+        original->name, copy.name);
+  }
   return fmt::format("If none is running, run it again, or `neap db drop {}`.", copy.name);
 }
 
 }  // namespace
+
+const catalog::Database* OriginalOf(const admin::Survey& survey, const catalog::Database& copy) {
+  const std::optional<DbId> id = copy.archiving.replaces;
+  if (!id) return nullptr;
+  for (const admin::DatabaseView& view : survey.databases) {
+    if (view.record.id == id && view.in_catalog) return &view.record;
+  }
+  const auto erased = std::ranges::find(survey.erased, id, &catalog::Database::id);
+  return erased == survey.erased.end() ? nullptr : &*erased;
+}
 
 archive::Lag ArchiveLag(const admin::Survey& survey) {
   archive::Lag all;

@@ -9,6 +9,10 @@
 
 namespace neap::insight {
 
+// What the copy from a rewind was made to replace. Null unless it is one, and the catalog has that.
+[[nodiscard]] const catalog::Database* OriginalOf(const admin::Survey& survey,
+                                                  const catalog::Database& copy);
+
 // Over the hosts that answered.
 [[nodiscard]] archive::Lag ArchiveLag(const admin::Survey& survey);
 

@@ -7,6 +7,7 @@
 #include "admin/whole_view.h"
 #include "base/units.h"
 #include "catalog/partitions.h"
+#include "insight/archive.h"
 #include "purge/grace.h"
 
 namespace neap::insight {
@@ -81,7 +82,7 @@ void AddService(Health& health, const DatabaseView& view) {
   }
 }
 
-void AddDatabase(Health& health, const admin::WholeView& whole) {
+void AddDatabase(Health& health, const admin::Survey& survey, const admin::WholeView& whole) {
   for (const DatabaseView* view : whole.partitions) AddPurge(health, *view);
   if (whole.dropped()) return;
   for (const DatabaseView* view : whole.partitions) AddService(health, *view);
@@ -90,8 +91,14 @@ void AddDatabase(Health& health, const admin::WholeView& whole) {
   const auto degraded = [](const DatabaseView* view) {
     return view->LiveCopies() < view->record.wanted.size();
   };
-  if (!whole.serving()) {
-    health.unavailable.push_back({whole.name(), whole.WhyNotServing()});
+  // Nobody waits for a rewind's copy until the switch. From then on, it stands for the database.
+  const catalog::Database* const original = OriginalOf(survey, whole.front().record);
+  const bool heir =
+      original != nullptr && original->archiving.replaced_by == whole.front().record.id;
+  const bool spare = original != nullptr && !heir && whole.WhyIncomplete().empty() &&
+                     std::ranges::all_of(whole.partitions, &DatabaseView::serving);
+  if (!whole.serving() && !spare) {
+    health.unavailable.push_back({heir ? original->name : whole.name(), whole.WhyNotServing()});
   } else if (std::ranges::any_of(whole.partitions, degraded)) {
     ++health.degraded;
   }
@@ -206,7 +213,8 @@ Health Assess(const admin::Survey& survey) {
   }
   health.blindness = admin::Blindness(survey);
   health.complete = health.blindness.empty();
-  for (const admin::WholeView& whole : admin::Wholes(survey.databases)) AddDatabase(health, whole);
+  for (const admin::WholeView& whole : admin::Wholes(survey.databases))
+    AddDatabase(health, survey, whole);
   PredictEnd(health);
   health.why_at_risk = WhyAtRisk(health);
   if (!health.why_at_risk.empty()) health.purge = std::max(health.purge, Purge::kAtRisk);

@@ -33,6 +33,29 @@ std::string ServiceRemedy(const DatabaseView& view) {
   return "A failover takes seconds, and needs etcd. If this lasts, run `neap doctor`.";
 }
 
+std::string SwitchRemedy(const admin::Survey& survey) {
+  std::vector<NodeName> silent;
+  for (const admin::HostView& host : survey.hosts) {
+    if (!host.report) silent.push_back(host.node.name);
+  }
+  if (silent.empty()) return "A rewind's switch takes seconds. If this lasts, run `neap doctor`.";
+  return fmt::format(
+      "After the switch, it waits for a host of the original to let go. Bring back {}, or run "
+      "`neap host remove` for any that can't return.",
+      fmt::join(silent, " and "));
+}
+
+void ExplainSwitch(const DatabaseView& view, const admin::Survey& survey, Findings& findings) {
+  if (!view.record.archiving.replaces || view.record.dropped || !view.serving()) return;
+  std::erase_if(findings, [](const Finding& finding) {
+    return finding.topic == "ok" || finding.topic == "degraded";
+  });
+  findings.push_back(
+      {Severity::kProblem, "unavailable",
+       "It is not serving: a rewind's copy takes no login until it has the database's name.",
+       SwitchRemedy(survey)});
+}
+
 void ExplainService(const DatabaseView& view, Findings& findings) {
   const catalog::Database& record = view.record;
   if (record.dropped) {
@@ -194,6 +217,7 @@ Explanation Explain(const DatabaseView& view, const PoolHealth& pool) {
 Explanation Explain(const DatabaseView& view, const admin::Survey& survey) {
   Explanation explanation = Explain(view, AssessPool(survey));
   Findings& findings = explanation.findings;
+  ExplainSwitch(view, survey, findings);
   for (Finding& shortage : FindShortages(survey.hosts, catalog::WholeName(view.record.name))) {
     std::erase_if(findings, [](const Finding& finding) { return finding.topic == "ok"; });
     findings.push_back(std::move(shortage));

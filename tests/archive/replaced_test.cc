@@ -5,7 +5,11 @@
 #include "admin/recovery.h"
 #include "admin/rewinding.h"
 #include "admin/splitting.h"
+#include "admin/whole_view.h"
+#include "control/partition_keeper.h"
 #include "insight/archive.h"
+#include "insight/health.h"
+#include "insight/why.h"
 #include "redis/client.h"
 #include "tests/archive/rig.h"
 
@@ -57,13 +61,49 @@ struct Scene : Rig {
     }
     return names;
   }
+  static std::size_t NumberOf(const NodeName& host) {
+    return std::stoul(host.substr(host.find('-') + 1));
+  }
+  // Returns those hosts, which are down from just before the swap.
+  std::vector<std::size_t> CutOffAtTheSwitchWithout(const std::vector<NodeName>& names) {
+    std::vector<std::size_t> hosts;
+    std::ranges::transform(names, std::back_inserter(hosts), NumberOf);
+    CutOffOnce([&] {
+      if (AnyHostHasTheClaim()) {
+        for (const std::size_t host : hosts)
+          machine(host).consensus().conditions().watch_lag = {1s, 1001ms};
+      }
+      return Record().dropped;
+    });
+    for (const std::size_t host : hosts) machine(host).LosePower();
+    return hosts;
+  }
+  void RestartAll(const std::vector<std::size_t>& hosts) {
+    for (const std::size_t host : hosts) {
+      machine(host).consensus().conditions().watch_lag = {1ms, 2ms};
+      Restart(host);
+    }
+    world().RunFor(5s);
+  }
+  std::vector<std::string> FrozenByARebuild(bool accept_loss = false) {
+    std::vector<std::string> names;
+    for (const auto& frozen : Must(admin::RebuildCatalog(admin(), accept_loss)).frozen)
+      names.push_back(frozen.name);
+    return names;
+  }
+  void ReviveTheCopy() {
+    EXPECT_THAT(Must(admin::ListLosses(admin(), {.revive = {kCopy}})),
+                ElementsAre(HasSubstr("counts as done")));
+    Must(admin::RebuildCatalog(admin(), /*accept_loss=*/true, {.revive = {kCopy}}));
+    world().RunFor(20s);
+  }
   std::size_t HolderOf(std::string_view key) {
     NodeName name;
     for (const Database& one : Must(admin::FindPartitions(admin(), "acme"))) {
       if (one.settings.first_slots.value_or(SlotSet::All()).Contains(SlotOf(key)))
         name = one.wanted.back();
     }
-    return std::stoul(name.substr(name.find('-') + 1));
+    return NumberOf(name);
   }
   bool AnyHostHasTheClaim() {
     for (std::size_t host = 0; host < kHosts; ++host) {
@@ -179,21 +219,29 @@ TEST_P(Replaced, PassesItsNameOnThoughTheCatalogIsLostAtTheSwitch) {
   ExpectFilled(3, kKeys, "second");
 }
 
-// Of the three hosts of its first partition, each may or may not hear of the drop.
+// Of the three hosts of its first partition, each may or may not hear of the drop. The other two
+// both do, or neither.
 TEST(ReplacedAtALoss, KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard) {
   std::set<bool> outcomes;
-  for (unsigned deaf = 0; deaf < 16; ++deaf) {
-    SCOPED_TRACE(deaf);
-    Scene scene(deaf < 8 ? 1 : 3);
+  for (unsigned round = 0; round < 32; ++round) {
+    SCOPED_TRACE(round);
+    Scene scene(round < 16 ? 1 : 3);
+    const auto deaf = [=](std::size_t host) {
+      return (round >> std::min<std::size_t>(host, 3) & 1) != 0;
+    };
     scene.CutOffOnce([&] {
-      for (std::size_t host = 0; host < 3; ++host) {
-        if ((deaf >> host & 1) != 0 && scene.AnyHostHasTheClaim())
+      for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+        if (deaf(host) && scene.AnyHostHasTheClaim())
           scene.machine(host).consensus().conditions().watch_lag = {1s, 1001ms};
       }
       return scene.Record().dropped;
     });
+    const bool copy_is_deaf = std::ranges::all_of(scene.Find(kCopy).wanted, deaf, Scene::NumberOf);
     scene.LoseTheCatalog();
-    scene.Rebuild();
+    if (!scene.FrozenByARebuild().empty()) {
+      EXPECT_TRUE(copy_is_deaf);
+      scene.ReviveTheCopy();
+    }
     scene.world().RunFor(30s);
     const bool kept = scene.Find("acme").id == Rig::kDb;
     outcomes.insert(kept);
@@ -209,11 +257,92 @@ TEST_P(Replaced, StaysIfItsRewindIsCutOffBetweenTheClaimAndTheSwap) {
   ASSERT_FALSE(Record().dropped);
   world().RunFor(30s);
   EXPECT_FALSE(Find(kCopy).archiving.claim);
+  EXPECT_THAT(insight::Assess(world().Run(SurveyFleet(admin()))).unavailable, IsEmpty());
   Fill(3, kKeys, "third");
   LoseTheCatalog();
   Rebuild();
   world().RunFor(10s);
   ExpectFilled(3, kKeys, "third");
+}
+
+// Bug 31.153.
+TEST(ReplacedAtALoss, IsNotTakenForReplacedBecauseItWasDropped) {
+  Scene scene(1);
+  scene.CutOffOnce([&] { return scene.AnyHostHasTheClaim(); });
+  ASSERT_FALSE(scene.Record().dropped);
+  std::vector<std::size_t> away;
+  std::ranges::transform(scene.Find(kCopy).wanted, std::back_inserter(away), Scene::NumberOf);
+  for (const std::size_t host : away) scene.machine(host).LosePower();
+  scene.world().RunFor(30s);
+  EXPECT_FALSE(scene.world().Run(admin::DropDatabase(scene.admin(), Rig::kDb)));
+  scene.LoseTheCatalog();
+  scene.RestartAll(away);
+  for (const bool accept_loss : {false, true}) {
+    EXPECT_THAT(scene.FrozenByARebuild(accept_loss), testing::Contains(kCopy));
+    scene.world().RunFor(20s);
+    EXPECT_THAT(scene.LiveNames(), IsEmpty());
+    EXPECT_NE(scene.Do(3, {"PING"}), "PONG");
+  }
+}
+
+// Bug 31.150.
+TEST(ReplacedAtALoss, PassesItsNameOnThoughOnlyItsFirstPartitionIsLeft) {
+  Scene scene(3);
+  const auto away = scene.CutOffAtTheSwitchWithout(scene.Record().wanted);
+  scene.Must(control::AlignPartitions(scene.admin().runtime(), scene.admin().catalog(), Rig::kDb));
+  scene.world().RunFor(8s);
+  scene.LoseTheCatalog();
+  scene.RestartAll(away);
+  EXPECT_THAT(scene.FrozenByARebuild(), IsEmpty());
+  scene.world().RunFor(20s);
+  EXPECT_THAT(scene.LiveNames(), ElementsAre("acme"));
+  scene.ExpectFilled(3, Rig::kKeys, "first");
+}
+
+// It is as if the hosts of neither first partition had heard of the swap.
+TEST(ReplacedAtALoss, IsKeptBesideItsCopyIfNothingShowsWhyAPartitionHasGone) {
+  for (const bool revives_copy : {true, false}) {
+    Scene scene(3);
+    scene.CutOffOnce([&] { return scene.AnyHostHasTheClaim(); });
+    scene.Must(scene.admin().Update(catalog::PartitionId(Rig::kDb, 1), [&](Database& record) {
+      control::MarkDropped(record, scene.world().WallTime());
+      return Result<>();
+    }));
+    scene.world().RunFor(2s);
+    scene.LoseTheCatalog();
+    EXPECT_THAT(scene.FrozenByARebuild(), ElementsAre("acme", kCopy));
+    scene.ExpectNoAdviceToDrop();
+    if (revives_copy) {
+      scene.ReviveTheCopy();
+      EXPECT_THAT(scene.LiveNames(), ElementsAre("acme"));
+      scene.ExpectFilled(3, Rig::kKeys, "first");
+    } else {
+      scene.Must(admin::RebuildCatalog(scene.admin(), /*accept_loss=*/true, {.revive = {"acme"}}));
+      scene.Rebuild();
+      scene.ExpectNoAdviceToDrop();
+    }
+  }
+}
+
+// Bug 31.151.
+TEST(ReplacedAtTheSwitch, IsNotSaidToServeWhileLoginsWait) {
+  Scene scene(1);
+  const auto away = scene.CutOffAtTheSwitchWithout(scene.Record().wanted);
+  scene.world().RunFor(30s);
+  const admin::Survey around = scene.Must(admin::SurveyAround(scene.admin(), "acme"));
+  ASSERT_TRUE(around.databases.front().serving());
+  EXPECT_FALSE(admin::Wholes(around.databases).front().serving());
+  const auto findings = insight::Explain(around.databases.front(), around).findings;
+  const auto why = std::ranges::find(findings, "unavailable", &insight::Finding::topic);
+  ASSERT_NE(why, findings.end());
+  EXPECT_THAT(why->remedy, HasSubstr(scene.Record().wanted.front()));
+  const auto assess = [&] {
+    return insight::Assess(scene.world().Run(SurveyFleet(scene.admin())));
+  };
+  EXPECT_THAT(assess().unavailable, ElementsAre(testing::Field(&insight::Trouble::name, "acme")));
+  scene.RestartAll(away);
+  scene.world().RunFor(20s);
+  EXPECT_THAT(assess().unavailable, IsEmpty());
 }
 
 // Bug 30.171.

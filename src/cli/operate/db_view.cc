@@ -29,8 +29,17 @@ std::vector<engine::FamilyReport> Families(const DatabaseView& view) {
   return families;
 }
 
+// One partition of a rewind's copy serves, though the whole takes no login.
+bool Serves(const DatabaseView& view) {
+  return view.record.partition ? view.serving() : WholeView{{&view}}.serving();
+}
+
+std::string WhyNotServing(const DatabaseView& view) {
+  return view.record.partition ? view.WhyNotServing() : WholeView{{&view}}.WhyNotServing();
+}
+
 std::string State(const DatabaseView& view) {
-  if (!view.serving()) return "unavailable";
+  if (!Serves(view)) return "unavailable";
   if (view.LiveCopies() < view.record.wanted.size()) return "degraded";
   return Settled(view.record) ? "serving" : "moving";
 }
@@ -48,7 +57,8 @@ std::string SizeText(std::optional<std::uint64_t> bytes) {
 
 std::string SummaryText(const DatabaseView& view) {
   const catalog::Database& record = view.record;
-  const std::string outstanding = admin::Outstanding(view);
+  const std::string outstanding =
+      view.serving() && !Serves(view) ? WhyNotServing(view) : admin::Outstanding(view);
   Table table({"name", record.name});
   table.Add({"state", State(view) + (outstanding.empty() ? "" : ": " + outstanding)});
   if (view.engine() != nullptr && !view.engine()->why_slowed.empty()) {
@@ -286,7 +296,7 @@ Task<Result<Outcome>> List(admin::Cluster& cluster, const OperatingOptions& opti
 Json DatabaseJson(const DatabaseView& view) {
   const engine::Settings& settings = view.record.settings;
   Json json = BriefJson(view);
-  json.update({{"why_unavailable", view.serving() ? Json() : Json(view.WhyNotServing())},
+  json.update({{"why_unavailable", Serves(view) ? Json() : Json(WhyNotServing(view))},
                {"epoch", view.record.config.epoch},
                {"wanted", view.record.wanted},
                {"pinned", view.record.pinned},

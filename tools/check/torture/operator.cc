@@ -98,6 +98,16 @@ Task<Result<>> Operator::RebuildCatalog() {
                 return admin::RebuildCatalog(session, false);
               }));
   for (const Tenant& tenant : cluster_.tenants()) NEAP_CO_TRY(cluster_.Record(tenant.id));
+  // This operator knows that it has not dropped what was being rewound.
+  for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
+    if (frozen.remedy != admin::Rebuilt::Frozen::Remedy::kReviveOrDrop ||
+        frozen.why.find("Reviving it finishes the rewind") == std::string::npos)
+      continue;
+    NEAP_CO_TRY(co_await desk_.Run("catalog rebuild --revive", [&](Session& session) {
+      return admin::RebuildCatalog(session, true, {.revive = {frozen.name}});
+    }));
+    co_return admin::NotYet("a rewind was in doubt");
+  }
   // What is still frozen may be a dropped copy that only a host that missed the drop remembers.
   for (const admin::Rebuilt::Frozen& frozen : rebuilt.frozen) {
     if (kept_.contains(std::string(catalog::WholeName(frozen.name))))
