@@ -41,14 +41,18 @@ std::string WholeView::WhyIncomplete() const {
 }
 
 bool WholeView::serving() const {
-  return std::ranges::all_of(WithSlots(*this), &DatabaseView::serving) && WhyIncomplete().empty();
+  return std::ranges::all_of(WithSlots(*this), &DatabaseView::serving) && WhyIncomplete().empty() &&
+         !front().record.archiving.replaces;
 }
 
 std::string WholeView::WhyNotServing() const {
   if (std::string why = WhyIncomplete(); !why.empty()) return why;
   const std::vector<const DatabaseView*> needed = WithSlots(*this);
   const auto down = std::ranges::find_if_not(needed, &DatabaseView::serving);
-  return down == needed.end() ? "" : AboutPartition(**down, (*down)->WhyNotServing());
+  if (down != needed.end()) return AboutPartition(**down, (*down)->WhyNotServing());
+  return front().record.archiving.replaces
+             ? "it is the copy from a rewind, and takes no login until it has the database's name"
+             : "";
 }
 
 Size WholeView::TotalBytes() const { return Sum(*this, &DatabaseView::TotalBytes); }
