@@ -68,6 +68,8 @@ The [manual](../README.md#manual) has the current ones.
 | [Many at once](many-at-once.md) | What to bound when there are 240,000 databases | Elections that don't time each other out |
 | [Costs of a fleet](costs-of-a-fleet.md) | Gather failed logins, keep the list of nodes on disk, and watch in a ring | A restart lists as many keys as there are hosts, not their square |
 | [Knowing who is who](identity.md) | Folders, starts and peers prove whose they are | A mixed-up folder, name or address loses nothing |
+| [etcd's terms and lists](etcd-terms-and-lists.md) | A member starts in a raised term, and by the members in its log | No folder that went back can lead |
+| [An abandoned split](an-abandoned-split.md) | A child whose slots its parent serves is void, and a new one overrules it | No keys are lost to a host that returns |
 
 ## Tenants
 
@@ -89,6 +91,8 @@ The [manual](../README.md#manual) has the current ones.
 | [The tail of a mixed fleet](mixed-tail.md) | Let slices grow with the neighbours' work, and poll rather than sleep when busy | 2.5 to 3 times the rate of a reading mix with p99 under 10 ms, and under twice that of a writing one |
 | [Tracing the tail](tracing-the-tail.md) | Trace from the kernel; wake threads without waiting for them; build from a profile | About a sixth off the main job's write p99. The target for rewrites is still missed |
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
+| [An end is an end](an-end-is-an-end.md) | No reply shows that a client is there, and a late write is judged by its keys | Closed clients undo nothing behind a load balancer |
+| [What a partition hands on](what-a-partition-hands-on.md) | Keep a block's messages in an outbox, and give a child the lines of blocked clients | No message is lost or reordered, for up to 29% of the rate of scripts that publish |
 
 ## Operating
 
@@ -118,6 +122,8 @@ The [manual](../README.md#manual) has the current ones.
 | [What stock tools ask, and which slot is hot](info.md) | Count commands on the client's host, and slots only while `why` asks | The exporter reads keys and commands, for about 0.2% of a host's time |
 | [Live imports](live-import.md) | The command relays what follows the snapshot, and then the primary follows the source. The offset commits with the writes | Each command applies once through failovers, and a key that was renewed in time survives any lag |
 | [Imports and exports](import-and-export.md) | Sort a file into runs on the operator's machine, and go in as a restore does | 5 million keys serve from three replicas in 3.0 s; Valkey loads them in 4.7 s |
+| [Reading the archive back](reading-the-archive-back.md) | Rewinds, drops and a paced scrub read the store | Damage is mended while the hosts still have the data |
+| [What a rewind replaced](what-a-rewind-replaced.md) | The heir's record lists it | A rewind outlasts the catalog, for one more write at the switch |
 
 ## Bugs
 
@@ -144,6 +150,8 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 26.x, 27.x | found while those were being fixed, and in the merged work |
 | 28.x | found in [work that was lost](work-that-was-lost.md). Those that were found again are among the next |
 | 29.x | found in the last checks of 0.6 |
+| 30.x | found in 0.6 |
+| 31.x | found [while those were being fixed](first-checks-of-0.7.md) |
 
 ## Checking
 

@@ -141,6 +141,12 @@ def cpu_seconds(pid):
     return sum(map(int, _stat(pid)[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
+def memory_bytes(pid, field="VmRSS"):
+    """A line of /proc/PID/status, such as VmRSS, RssAnon or VmHWM."""
+    with open(f"/proc/{pid}/status") as f:
+        return next(int(line.split()[1]) * 1024 for line in f if line.startswith(field + ":"))
+
+
 def open_files(pid):
     """{/proc/PID/fd/N: what it names}"""
     found = {}
@@ -361,6 +367,10 @@ class Cluster:
             data.update(zip(page[::2], page[1::2]))
             start = page[-2] + b"\0"
         return data
+
+    def holds(self, db, data, when):
+        """Fails unless the first family holds exactly `data`."""
+        assert self.dump(db) == data, f"{when}, keys of {db} are lost or wrong"
 
     def confirmed(self, *args, **options):
         """A command that may count as destructive, and so may need --yes."""

@@ -9,6 +9,8 @@ import traceback
 
 import pytest
 
+CONTROL = bool(os.environ.get("CONTROL"))
+
 
 def open_bug(number, every_time=True):
     """The test must fail at an `assert`, unless the bug needs luck or a quiet machine to show."""

@@ -4,13 +4,14 @@ import contextlib
 import errno
 import mmap
 import os
+import shutil
 import struct
 import subprocess
 import time
 from pathlib import Path
 
 import resp
-from cluster import Cluster, Failed, binary, neap, wait_for
+from cluster import Cluster, Failed, alive, binary, neap, wait_for
 
 SHIM = Path(__file__).with_name("shim.c").read_text()
 WRITE, SYNC, READ, RENAME, UNLINK, CREATE, SYNC_FOLDER, OPEN = (1 << bit for bit in range(8))
@@ -128,6 +129,31 @@ class Rig(Cluster):
         self.ask(db, [("DEL", pair[0])], family=2, host=host)
         return time.time()
 
+    def stored_secret(self, db):
+        """Creates a database, and returns a key and value that are in its files, among others."""
+        self.create(db)
+        self.fill(db, 200, family=2)
+        pair = self.plant(db)
+        self.flush(db)
+        given(len(self.holders(pair)) >= 2, "the key can't be found on disk")
+        return pair
+
+    def lose_catalog(self):
+        self.kill("etcd-0")
+        shutil.rmtree(self.folder("etcd-0"))
+
+    def rebuild(self, *flags):
+        """Starts etcd if need be, and returns what `catalog rebuild` said."""
+        def attempt():
+            done = self.neap("catalog", "rebuild", *flags, check=False)
+            words = done.stdout + done.stderr
+            return "cannot read the catalog" not in words and words
+
+        if not alive(self.node("etcd-0")["pid"]):
+            self.serve("etcd-0", role="etcd")
+            time.sleep(3)
+        return wait_for(attempt, 30, "etcd answers")
+
     def flush(self, db):
         self.neap("db", "purge", db, "--wait")
 
@@ -154,3 +180,7 @@ class Rig(Cluster):
 def within(seconds, attempt, pause=0.3):
     with contextlib.suppress(Failed):
         return wait_for(attempt, seconds, "", pause)
+
+
+def said(done):
+    return " ".join((done.stdout + done.stderr).split())[:170]

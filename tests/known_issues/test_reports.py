@@ -1,0 +1,282 @@
+"""Reports and replies that are wrong."""
+
+import contextlib
+import glob
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import urllib.request
+
+from cluster import Cluster, binary, files, free_ports, neap
+from open_bugs import CONTROL, open_bug
+from rig import Rig, given, said, within
+
+SMALL = dict(interval="20m", memory="64MiB", cache="64MiB")
+
+
+@open_bug("30.155")
+def test_no_alert_tells_that_members_of_etcd_are_dead():
+    """Two of etcd's five members die. One more loss ends failover, and a power loss now leaves
+    every database down until an operator comes. `doctor` calls that a problem. Critical alerts
+    mean that tenants "are being harmed, or will be by the next fault" (docs/runbook.md,
+    "Alerts"), but no shipped rule even becomes pending. Needs Debian's prometheus.
+
+    Cause: hosts export only `catalog_reachable`, and etcd's members are not scraped. The
+    control kills a third member."""
+    with Cluster(hosts=3, etcd_members=5, **SMALL) as c:
+        c.create("shop")
+        with open(c.scratch + "/prometheus.yml", "w") as f:
+            json.dump(
+                {
+                    "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+                    "rule_files": [os.path.abspath("packaging/prometheus/alerts.yml")],
+                    "scrape_configs": [
+                        {
+                            "job_name": "neap",
+                            "static_configs": [
+                                {"targets": [n["http"] for n in c.nodes() if n.get("http")]}
+                            ],
+                        }
+                    ],
+                },
+                f,
+            )
+        address = f"127.0.0.1:{c.port + 100}"
+        prometheus = subprocess.Popen(
+            [
+                "prometheus",
+                f"--config.file={c.scratch}/prometheus.yml",
+                f"--storage.tsdb.path={c.scratch}/series",
+                f"--web.listen-address={address}",
+            ],
+            stderr=subprocess.DEVNULL,
+        )
+
+        def ask(path):
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                f"http://{address}/api/v1/{path}", timeout=5
+            ) as page:
+                return json.load(page)["data"]
+
+        def alerts():
+            return {alert["labels"]["alertname"] for alert in ask("alerts")["alerts"]}
+
+        try:
+            given(
+                within(30, lambda: len(ask("query?query=neap_host_replicas")["result"]) == 3),
+                "Prometheus does not scrape the hosts",
+            )
+            time.sleep(3)
+            usual = alerts()
+            c.kill(*c.names("etcd")[:3 if CONTROL else 2])
+            given(
+                within(15, lambda: c.neap("doctor", check=False).returncode),
+                "`doctor` finds no problem",
+            )
+            time.sleep(10)
+            raised = within(40, lambda: alerts() - usual)
+            assert raised, "`doctor` finds a problem, and 50 s later no alert is pending or firing"
+            return ", ".join(raised)
+        finally:
+            prometheus.kill()
+            prometheus.wait()
+
+
+@open_bug("30.157")
+def test_the_dashboard_calls_a_replaced_member_of_etcd_down_for_good():
+    """A member of etcd gets another machine, by every step of the runbook ("Mend etcd").
+    `status` then counts all five. A dashboard that was running goes on counting four, and
+    advises `neap etcd replace` again. It never looks at the new member. Its figures should be
+    those of `status` and `doctor`, or grey (docs/monitoring.md, "dashboard").
+
+    Cause: the members are those of cluster.json as the dashboard read it at its start, not
+    etcd's own list. The control starts it afterwards."""
+    port, claim = free_ports()
+    with claim, tempfile.TemporaryDirectory() as scratch, contextlib.ExitStack() as running:
+        folder, nodes, machine = (scratch + "/harbor", {}, "127.0.0.{}".format)
+        cluster = ("--cluster", folder + "/cluster.json")
+
+        def start(*words, **options):
+            process = subprocess.Popen(
+                [binary(), *words], stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL, **options
+            )
+            running.callback(process.wait)
+            running.callback(process.kill)
+            return process
+
+        def serve(name):
+            nodes[name] = start(
+                "serve",
+                name.split("-")[0],
+                "--config",
+                *glob.glob(f"{folder}/machines/*/{name}.toml"),
+                stdout=subprocess.DEVNULL,
+            )
+
+        def all_up():
+            given(
+                within(30, lambda: "5 of 5 etcd" in neap("status", *cluster, check=False).stdout),
+                "`status` does not count five members",
+            )
+
+        def dashboard():
+            return (
+                start(
+                    "dashboard",
+                    *cluster,
+                    "--listen",
+                    f"127.0.0.1:{port + 100}",
+                    stdout=subprocess.PIPE,
+                    text=True,
+                )
+                .stdout.readline()
+                .strip()
+            )
+
+        neap(
+            "init",
+            "--dir",
+            folder,
+            "--etcd",
+            ",".join(map(machine, range(11, 16))),
+            "--hosts",
+            ",".join(map(machine, range(21, 24))),
+            "--workers",
+            machine(31),
+            "--port",
+            port,
+            "--data",
+            scratch + "/data",
+            "--memory",
+            "64MiB",
+            "--cache",
+            "64MiB",
+        )
+        for path in glob.glob(folder + "/machines/*/*.toml"):
+            serve(os.path.basename(path)[:-5])
+        all_up()
+        link = None if CONTROL else dashboard()
+        nodes["etcd-1"].kill()
+        nodes.pop("etcd-1").wait()
+        shutil.rmtree(scratch + "/data/etcd-1")
+        time.sleep(3)
+        neap("etcd", "replace", "etcd-1", "--to", machine(16), "--port", port, "--dir", folder)
+        others = list(nodes)
+        serve("etcd-1")
+        all_up()
+        for name in others:
+            nodes[name].terminate()
+            nodes[name].wait()
+            serve(name)
+            all_up()
+        link = link or dashboard()
+
+        def counted():
+            with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+                link + "fleet", timeout=10
+            ) as page:
+                return (
+                    re.findall("\\d of \\d etcd members up", page.read().decode()) or ["nothing"]
+                )[0]
+
+        assert within(
+            15, lambda: counted().startswith("5 of 5")
+        ), f"`status` counts 5 of 5, and the dashboard says `{counted()}`"
+        return counted()
+
+
+@open_bug("30.47")
+def test_an_export_for_valkey_after_a_salvage_is_in_a_form_that_valkey_refuses():
+    """A hash has fields that expire, and `db salvage` gives up the first block of its members.
+    `db export --for-valkey` must write a file that Valkey 9 loads, or say what it needs
+    (docs/moving.md, "Out, by a file"). It succeeds, says nothing, and writes the form of Redis
+    7.4. With CONTROL=1 a purge comes first.
+
+    Cause: HasExpiringFields, in admin/rdb_export.cc, finds hashes through the entry that names
+    their key, which only the next rewrite puts back. rdb::Writer::BeginExpiringHash then falls
+    back on Redis's form, or fails if a MiB has been written."""
+    with Rig(interval="20m") as c:
+        c.create("acme")
+        c.ask(
+            "acme",
+            [
+                ("HSETEX", "tokens", "EX", 10**6, "FIELDS", 1, f"field{i}", "v" * 100)
+                for i in range(2000)
+            ],
+        )
+        c.flush("acme")
+        c.kill(*c.names("host"))
+        for host in c.names("host"):
+            sizes = files(c.folder(host) + "/files")
+            with open(max(sizes, key=sizes.get), "r+b") as f:
+                f.seek(100)
+                f.write(b"damaged!")
+        c.up()
+        c.settled("acme")
+        c.neap("db", "salvage", "acme", "--yes")
+        given(
+            1000 < c.ask("acme", [("HLEN", "tokens")])[0] < 2000,
+            "the salvage took no fields, or too many",
+        )
+        if CONTROL:
+            c.flush("acme")
+        done = c.neap("db", "export", "acme", "--to", c.scratch + "/dump.rdb", "--for-valkey")
+        with open(c.scratch + "/dump.rdb", "rb") as f:
+            header = f.read(9)
+        assert (
+            header != b"REDIS0012"
+        ), f"the file begins with REDIS0012, which Valkey can't load: {said(done)}"
+
+
+@open_bug("30.29")
+def test_a_block_whose_evalsha_finds_no_script_commits_the_rest():
+    """The manual says: "If an EVALSHA inside MULTI finds no script, the block is discarded with
+    NOSCRIPT and the connection is closed" (docs/tenants.md, "Scripts"). A client loads a
+    script, another flushes it, and the first calls it in a block. The block's other write
+    commits, and the connection stays open. Redis does the same, so the manual may be what is
+    wrong. CONTROL=1 flushes nothing.
+
+    Cause: QueueScriptCall, in redis/sent_scripts.cc, checks only scripts that this connection
+    has sent by EVAL, or by SCRIPT LOAD in a block, since the last SCRIPT FLUSH that its host
+    saw."""
+    with Cluster(hosts=3, workers=1, interval="20m") as c:
+        c.create("app")
+        with c.connect("app", "host-0") as client:
+            sha = client.call("SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])")
+            if not CONTROL:
+                c.ask("app", [("SCRIPT", "FLUSH")], host="host-1")
+            with contextlib.suppress(OSError):
+                client.pipeline(
+                    [("MULTI",), ("DECR", "from"), ("EVALSHA", sha, 1, "to"), ("EXEC",)]
+                )
+        left, came = c.ask("app", [("MGET", "from", "to")])[0]
+        assert (left is None) == (
+            came is None
+        ), f"half of the block committed: from is {left}, and to is {came}"
+
+
+@open_bug("30.30")
+def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
+    """`keyspace` has `expires` and `avg_ttl` "as in Redis" (CHANGELOG.md). A hash whose fields
+    all expire has no TTL of its own, and TTL says so. Valkey 9.1 counts no such key. CONTROL=1
+    gives the field no expiry.
+
+    Cause: the census takes the expiry of the head's entry, which is then that of its last
+    field, without WithKeysExpiry."""
+    with Cluster(hosts=3, workers=1, interval="20m") as c:
+        c.create("app")
+        _, ttl, info = c.ask(
+            "app",
+            [
+                ("HSETEX", "user", *(() if CONTROL else ("EX", 3600)), "FIELDS", 1, "token", "abc"),
+                ("TTL", "user"),
+                ("INFO", "keyspace"),
+            ],
+        )
+        assert (
+            ttl == -1 and b"keys=1,expires=0," in info
+        ), f"TTL gives {ttl}, and INFO {info.split()[-1].decode()}"
