@@ -14,3 +14,4 @@ Each has an expected failure in `tests/known_issues`, with a control.
 | 31.154 | After a rewind that one host missed, with etcd down, old connections got only `TRYAGAIN`. | Not fully traced. That host still vouches for the original. |
 
 31.200 is only a number for what several audits of 0.6 saw on busy machines: writes that paused for 0.73 s in a move or a SIGTERM. It has not been traced.
+31.201 is one for what is left of [27.80](27.80-a-flood-from-slot-to-slot.md), where a flood took 39 to 57 MiB into a quota of 20, and for the refusals in the fill of `cold-1kb`.
