@@ -8,6 +8,7 @@
 #include "admin/erasing.h"
 #include "archive/cipher.h"
 #include "base/rare.h"
+#include "catalog/partitions.h"
 
 namespace neap::torture {
 namespace {
@@ -80,7 +81,9 @@ Task<> Archives::Work() {
                                     random_.Chance(0.5) ? 1s : 4s};
   const auto set = [&](Session& session) { return admin::SetArchive(session, change); };
   while (!co_await desk_.Run("archive set", set)) co_await io::Sleep(runtime_, 1s);
-  rewinds_.Start();
+  rewinds_.Start([this] {
+    if (harms_) HarmPresentOfRewound();
+  });
   for (on_ = true;;) {
     co_await io::Sleep(runtime_, random_.Between(0s, cluster_.setup().storm / 4));
     const Tenant& tenant = cluster_.tenants()[random_.Below(cluster_.tenants().size())];
@@ -106,21 +109,35 @@ Task<> Archives::DisturbStore() {
   }
 }
 
+void Archives::Harm(const std::string& name) {
+  spdlog::warn("FAULT the object store loses or damages {}", name);
+  random_.Chance(0.5) ? cluster_.bucket.Lose(name) : cluster_.bucket.Damage(name);
+}
+
 // It spares what a rewind may have read back already, since nothing could then mend that.
 Task<> Archives::HarmObjects() {
-  sim::Bucket& bucket = cluster_.bucket;
   while (true) {
     co_await io::Sleep(runtime_, random_.Between(0s, 3s));
     std::vector<std::string> names;
     for (const catalog::Database& record : cluster_.Records()) {
       if (record.dropped || (record.name.starts_with(Rewinds::kName) && rewinds_.rewinding()))
         continue;
-      for (const auto& [name, bytes] : ObjectsOf(bucket, record.id)) names.push_back(name);
+      for (const auto& [name, bytes] : ObjectsOf(cluster_.bucket, record.id)) names.push_back(name);
     }
-    if (names.empty()) continue;
-    const std::string& name = names[random_.Below(names.size())];
-    spdlog::warn("FAULT the object store loses or damages {}", name);
-    random_.Chance(0.5) ? bucket.Lose(name) : bucket.Damage(name);
+    if (!names.empty()) Harm(names[random_.Below(names.size())]);
+  }
+}
+
+// Few objects are needed by a rewind's undo and not by its moment, so chance seldom hits one.
+void Archives::HarmPresentOfRewound() {
+  for (const catalog::Database& record : cluster_.Records()) {
+    if (record.dropped || catalog::WholeName(record.name) != Rewinds::kName) continue;
+    std::map<archive::SegmentName, std::string> segments;
+    for (const auto& [name, bytes] : ObjectsOf(cluster_.bucket, record.id)) {
+      const archive::Contents parsed = archive::Parse({{name.substr(name.rfind('/') + 1)}});
+      if (!parsed.segments.empty()) segments[parsed.segments.front()] = name;
+    }
+    if (!segments.empty()) Harm(segments.rbegin()->second);
   }
 }
 

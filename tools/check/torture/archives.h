@@ -27,7 +27,9 @@ class Archives {
  private:
   Task<> Work();
   Task<> DisturbStore();
+  void Harm(const std::string& name);
   Task<> HarmObjects();
+  void HarmPresentOfRewound();
   Task<> WatchBucket();
   Task<Result<>> Restore(const Tenant& tenant, std::optional<Instant> at, bool is_present);
   Task<Result<>> Erase(const Tenant& tenant);

@@ -122,6 +122,7 @@ Task<Result<>> Rewinds::Rewind() {
     };
     const auto lost = std::ranges::find_if_not(steps_, before);
     kept_until_ = std::min(kept_until_, lost == steps_.begin() ? Instant{} : std::prev(lost)->sent);
+    before_rewind_();
     return Result<>();
   };
   const auto rewind = [&](Session& session) {

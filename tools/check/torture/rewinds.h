@@ -5,6 +5,7 @@
 // copy shows exactly which steps it has.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "torture/desk.h"
@@ -19,7 +20,10 @@ class Rewinds {
   Rewinds(Cluster& cluster, Operator& colleague) : cluster_(cluster), colleague_(colleague) {}
 
   // Once the archive is on.
-  void Start() { scope_.Spawn(Live()); }
+  void Start(std::function<void()> before_rewind) {
+    before_rewind_ = std::move(before_rewind);
+    scope_.Spawn(Live());
+  }
   void Stop() { scope_.Cancel(); }
   [[nodiscard]] bool rewinding() const { return rewinding_; }
   // Once the cluster has settled. The database must serve, and all that was made is dropped.
@@ -49,6 +53,7 @@ class Rewinds {
   Operator& colleague_;
   io::Runtime& runtime_ = cluster_.outside().runtime();
   Desk desk_{cluster_};
+  std::function<void()> before_rewind_;
   bool partitioned_ = false;
   bool created_ = false;
   bool rewinding_ = false;
