@@ -43,6 +43,9 @@ Founding::Founding(os::Environment& environment, const NodeConfig& config,
   handlers_.On<GetToken>([this](rpc::Channel&, GetToken) -> Task<Result<GetToken::Reply>> {
     co_return GetToken::Reply{Token()};
   });
+  handlers_.On<GetFolder>([this](rpc::Channel&, GetFolder) -> Task<Result<GetFolder::Reply>> {
+    co_return GetFolder::Reply{.name = config_.name, .replaces = config_.left_peers};
+  });
 }
 
 Result<> Founding::Listen() {

@@ -14,7 +14,9 @@
 #include "host/reports/slot_samples.h"
 #include "host/routing/call_backs.h"
 #include "host/routing/client_lists.h"
+#include "host/routing/couriers.h"
 #include "host/routing/cursor_search.h"
+#include "host/routing/fences.h"
 #include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
 #include "host/routing/partition_routes.h"
@@ -44,6 +46,7 @@ class Router final : public redis::Backend {
   // Before the host exits: lets what has been forwarded so far wait for its ration, and be
   // answered.
   Task<> Drain();
+  [[nodiscard]] Couriers& couriers() { return couriers_; }
 
   Task<Result<std::unique_ptr<redis::Tenant>>> LogIn(std::string database,
                                                      std::string password) override;
@@ -84,6 +87,7 @@ class Router final : public redis::Backend {
     static constexpr bool kAdvisory = true;
     static constexpr bool kMayBeOvertaken = true;
     static constexpr std::size_t kFieldsInV4 = 4;
+    static constexpr std::size_t kFieldsInV6 = 6;
     using Reply = Forwarded;
     // A read is sent again instead.
     [[nodiscard]] bool lasting() const { return batch.writes && heard; }
@@ -94,13 +98,18 @@ class Router final : public redis::Backend {
     std::optional<Duration> window;
     std::uint64_t request = 0;  // See WriteTag.
     Duration began{};           // How long after `heard` its client began to wait, at the least.
+    std::uint64_t client = 0;   // See redis::Caller.
+    bool holds_every_key = false;
   };
+  // The last follows kPassedUndeclared.
+  enum class Try : std::uint8_t { kFirst, kLater, kHoldingEveryKey };
   // Absent once the batch has run and its result has been appended.
   using Attempt = Result<std::optional<Redirect>>;
 
   Task<Result<Forwarded>> Answer(rpc::Channel& channel, Forward forward);
   Task<Result<>> Run(Way& way, const redis::Batch& batch, std::string& out, redis::Caller* caller,
                      NodeName* served_by = nullptr);
+  Task<Result<>> RunOwn(std::shared_ptr<Route> route, const redis::Batch& batch, std::string& out);
   [[nodiscard]] std::shared_ptr<Way> WayOf(const std::shared_ptr<Route>& route);
   Task<Result<>> Refresh(const Tenant& tenant);
   [[nodiscard]] NodeName WhomToTry(const catalog::Database& record,
@@ -113,9 +122,9 @@ class Router final : public redis::Backend {
                         KeepingFence* fence, const CallBacks::Unlogged* unlogged, bool forwarded);
   [[nodiscard]] Attempt TurnAway(DbId id);
   Task<Attempt> RunAt(NodeName host, const Way& way, const redis::Batch& batch, std::string& out,
-                      bool first_try, Uptime started, redis::Caller* caller);
+                      Try which, Uptime started, redis::Caller* caller);
   Task<Result<>> SendTo(NodeName host, const Way& way, const redis::Batch& batch, std::string& out,
-                        bool first_try, Uptime started, redis::Caller* caller,
+                        Try which, Uptime started, redis::Caller* caller,
                         std::optional<Redirect>& redirect);
   Task<Result<>> AwaitSuccessor(Route& route, NodeName host, std::uint64_t epoch);
   Task<> Recover(Route& route, std::uint64_t epoch, WriteTag tag, Uptime deadline, Attempt& attempt,
@@ -141,6 +150,7 @@ class Router final : public redis::Backend {
   SlotSamples slot_samples_{context_.runtime};
   std::map<const Route*, std::weak_ptr<Way>> ways_;
   std::map<DbId, const PartitionRoutes*> mapped_;  // Those that the ways have made.
+  Couriers couriers_{replicas_, locator_, std::bind_front(&Router::RunOwn, this)};
 };
 
 }  // namespace neap::host
