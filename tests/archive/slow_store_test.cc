@@ -1,5 +1,8 @@
 // Uploads that a slow store lets other events overtake.
+#include <gtest/gtest-spi.h>
+
 #include "admin/archive_proof.h"
+#include "admin/rewinding.h"
 #include "tests/archive/rig.h"
 
 namespace neap::archive {
@@ -87,7 +90,23 @@ TEST_F(SlowPrimary, GoesOnPastASegmentWhoseAnswerWasLost) {
   ExpectRestores(written, "first");
 }
 
-// Bugs 30.88 and 31.20. Shipping takes longer than a primary usually waits for.
+// Bug 30.88. Each try at archiving the present takes longer than a primary usually waits for.
+TEST_F(SlowPrimary, LetsARewindBeginAndGiveUp) {
+  const Instant first = world().WallTime();
+  store->conditions().latency = {1200ms, 1210ms};
+  bool begun = false;
+  const auto agree = [&](std::string_view) {
+    begun = true;
+    return Result<>();
+  };
+  const auto rewound =
+      world().Run(admin::Rewind(admin(), StoresOf(desk()), "acme", first, agree), 1h);
+  EXPECT_TRUE(begun);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rewound) << "bug 31.61", "bug 31.61");
+  ExpectFilled(0, kKeys, "first");
+}
+
+// Bug 31.20. Shipping takes longer than a primary usually waits for.
 TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   store->conditions().latency = {740ms, 750ms};
   Fill(0, kKeys, "second");
