@@ -9,7 +9,7 @@ Earlier fixes went scene by scene (25.10, 25.15, 25.16), and each left a neighbo
 
 - A `Scrubber` for each primary only reads. What it finds damaged, the writer's next sweep strikes from its listing. So damage and loss are mended by one path, the one that already went on from a listing.
 - A rewind reads the way to its undo itself (`ProofOfPresent`), with the code that a restore uses. It reads all of it after the copy is restored, and only the new objects while writers are held.
-- A drop asks the primaries (`Scrub`, format 7), since an operator who drops need not reach the store. It then holds writers, as a rewind does, while the last writes are archived.
+- A drop asks the primaries (`Scrub`, format 7), since an operator who drops need not reach the store. It then stops writers in the records, as a rewind does, while the last writes are archived.
 
 ## Options
 
@@ -42,5 +42,5 @@ These are counted from the code, not timed.
 
 - Only the newest moment is scrubbed, and only while the database has a primary.
 - A drop archives the writes that came during its scrub, but does not read them back.
-- Before format 7, a drop and `db verify` can't ask for a scrub, and a rewind that finds damage refuses.
-- A drop's hold is in the primaries' memory only, and lasts 15 s. If one fails over just before the drop, or etcd stalls for that long, a write can be taken that is not archived.
+- Before format 7, a drop and `db verify` say that they can't ask for a scrub, and a rewind that finds damage refuses.
+- `--accept-loss` goes back to before a snapshot whose file is damaged, though an earlier one and the log may lead past it. An object that the store answers with an error stops it.

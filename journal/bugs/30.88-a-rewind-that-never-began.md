@@ -10,7 +10,7 @@
 
 **What it costs.** A primary that falls silent in such a try may be waited for half of `--timeout`.
 
-**What is left (31.61).** Such a rewind now begins, and then gives up: its switch must fit in 7.5 s, after which primaries may end the stop of their writes. On real processes it gave up sooner still, after 215 s at
+**What is left (31.61).** Such a rewind now begins, and then gives up: its switch must fit in 12 s, after which primaries may end the stop of their writes. On real processes it gave up sooner still, after 215 s at
 `--timeout 60s`, while waiting for the first snapshots of its copy. With a store that answered at once it took 40 s, and 48 s in 0.6: one run each, on a busy machine.
 
 **The test.** `SlowPrimary.LetsARewindBeginAndGiveUp`.

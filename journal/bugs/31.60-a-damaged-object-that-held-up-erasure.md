@@ -6,8 +6,12 @@
 
 **The cause.** A sweep reads the oldest snapshot and some marks to learn what they need, and gave up if it could not.
 
-**The fix.** A damaged one leads to no moment, and so needs nothing. The sweep goes by the next that it can read.
+**The fix.** A mark that fails three reads leads to no moment, and the sweep goes by the next.
 
-**What it costs.** A listing of the marks for each damaged one that a sweep meets. A damaged snapshot that someone later repairs by hand may have lost its files.
+**What lost (31.161).** Going by the next snapshot too. A test of these fixes, by a model that had not written them, showed that one wrong read then deleted the sound files of the oldest moment. That was undone.
 
-**The tests.** `Chained.ADamagedSnapshotHoldsUpNoErasure` and `Chained.NorDoDamagedMarks`.
+**What is left.** So a damaged snapshot still holds up the files of earlier ones until it is due itself, or an erasure is asked for. `purges` says "unknown" meanwhile.
+
+**What it costs.** Three listings of the marks for each damaged one that a sweep meets.
+
+**The tests.** `Chained.DamagedMarksHoldUpNoErasure`, `Chained.ADamagedSnapshotKeepsItsFilesUntilItIsDue`, and the expected failure after it.

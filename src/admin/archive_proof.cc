@@ -4,8 +4,13 @@
 
 #include "admin/archive_restore.h"
 #include "admin/archiving.h"
+#include "admin/clocks.h"
+#include "admin/upgrade.h"
+#include "admin/waiting.h"
 #include "archive/window.h"
 #include "catalog/partition_records.h"
+#include "catalog/replacing.h"
+#include "control/partition_keeper.h"
 
 namespace neap::admin {
 namespace {
@@ -14,12 +19,16 @@ using catalog::Database;
 
 // Enough for a failover. A store that is down must not hold up a drop.
 constexpr Duration kShortPatience = 8s;
-// The rest of a hold is for the drop itself.
-constexpr Duration kHeldTry = archive::HoldWrites::kLongest * 2 / 3;
+// After that, primaries end a stop of their writes.
+constexpr Duration kHeldTry = archive::HoldWrites::kLongest * 4 / 5;
 constexpr Duration kPause = 200ms;
 constexpr int kMostMendings = 3;
 // Writers never run out of new objects, so reading them can't count as progress for ever.
 constexpr int kReadingsThatProgress = 8;
+
+bool IsStoppedBy(const Database& record, std::uint64_t caller) {
+  return std::ranges::count(record.archiving.stopped_by, caller) > 0;
+}
 
 bool IsArchived(const Cluster& cluster, const Database& record) {
   const auto& archive = cluster.directory().settings().archive;
@@ -77,30 +86,60 @@ Task<Result<Partitions>> ReadAll(Cluster& cluster, DbId first) {
   co_return co_await ReadPartitions(cluster.catalog(), std::move(record));
 }
 
-// So that no write is acknowledged after the last that is archived.
-Task<Result<>> HoldAndArchive(Cluster& cluster, DbId first) {
-  NEAP_CO_LET(Partitions all, co_await ReadAll(cluster, first));
-  const std::uint64_t caller = cluster.runtime().random().Next();
-  const auto attempt = [&]() -> Task<Result<>> {
-    NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
-      const archive::HoldWrites hold{all[i].id, caller, archive::HoldWrites::kLongest};
-      NEAP_CO_TRY(co_await cluster.Call(all[i].config.primary, hold));
-      co_return {};
-    }));
-    NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
-    NEAP_CO_LET(const Partitions now, co_await ReadAll(cluster, first));
-    const auto epoch = [](const Database& one) { return one.config.epoch; };
-    if (std::ranges::equal(now, all, {}, epoch, epoch)) co_return {};
-    co_return NotYet("a primary of {} has changed", all.front().name);
+// As at a rewind's switch, the records stop new writes, on any primary and for any time. The first
+// partition's stop is the first to end, so the drop need only find that in place.
+Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t caller) {
+  const DbId first = all.front().id;
+  const auto stop = [&](std::size_t i) -> Task<Result<>> {
+    const auto add = [caller](Database& record) -> Result<> {
+      if (!IsStoppedBy(record, caller)) record.archiving.stopped_by.push_back(caller);
+      return StillThere(record);
+    };
+    NEAP_CO_LET(all[i], co_await cluster.catalog().Update(all[i].id, add));
+    const archive::HoldWrites hold{all[i].id, caller, archive::HoldWrites::kLongest,
+                                   all[i].version};
+    NEAP_CO_TRY(co_await cluster.Call(all[i].config.primary, hold));
+    co_return {};
   };
-  const Result<> archived = co_await io::WithTimeout(cluster.runtime(), kHeldTry, attempt());
-  if (archived) co_return archived;
-  std::ignore = co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+  NEAP_CO_TRY(co_await stop(0));
+  NEAP_CO_TRY(
+      co_await ForEachPartition(all.size() - 1, [&](std::size_t i) { return stop(i + 1); }));
+  const Result<Instant> now = co_await CommonTime(cluster);
+  NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
+  NEAP_CO_LET(const Partitions later, co_await ReadAll(cluster, first));
+  const auto epoch = [](const Database& one) { return one.config.epoch; };
+  if (!std::ranges::equal(later, all, {}, epoch, epoch))
+    co_return NotYet("a primary of {} has changed", all.front().name);
+  NEAP_CO_TRY(co_await cluster.catalog().Update(first, [&](Database& record) -> Result<> {
+    if (record.dropped) return {};
+    if (!IsStoppedBy(record, caller)) return NotYet("{} has gone on taking writes", record.name);
+    if (now && !record.archiving.state.off_since) record.archiving.state.off_since = *now;
+    control::MarkDropped(record, cluster.runtime().WallTime());
+    return {};
+  }));
+  co_return {};
+}
+
+Task<Result<>> TryToDrop(Cluster& cluster, DbId first, Duration patience) {
+  NEAP_CO_LET(Partitions all, co_await cluster.Persevere([&] { return ReadAll(cluster, first); }));
+  if (all.front().dropped) co_return {};
+  // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
+  NEAP_CO_TRY(co_await ArchivePresent(cluster, first, patience));
+  const std::uint64_t caller = cluster.runtime().random().Next();
+  const Result<> dropped =
+      co_await io::WithTimeout(cluster.runtime(), kHeldTry, StopAndDrop(cluster, all, caller));
+  if (dropped) co_return dropped;
+  bool resumed = false;
+  // If this fails, the primaries end their stops themselves.
+  NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {
+    NEAP_CO_LET(resumed, co_await cluster.Persevere(
+                             [&] { return ResumeWrites(cluster.catalog(), all[i], caller); }));
+    if (!resumed) co_return {};
     std::ignore =
         co_await cluster.Call(all[i].config.primary, archive::ReleaseWrites{all[i].id, caller});
     co_return {};
-  });
-  co_return archived;
+  }));
+  co_return resumed ? dropped : Result<>();
 }
 
 Duration ShortPatience(const Cluster& cluster) {
@@ -142,18 +181,22 @@ Task<Result<Instant>> ProofOfPresent::Try() {
                  first_.name, error.message);
 }
 
-Task<Result<>> PrepareDrop(Cluster& cluster, Partitions partitions) {
+Result<> CheckHostsCanReadBack(Cluster& cluster, const Database& record) {
+  if (!IsArchived(cluster, record)) return {};
+  return RequireFormat(cluster, Format::kV7, "reading the archive back");
+}
+
+Task<Result<>> DropOnceArchived(Cluster& cluster, Partitions partitions) {
   const Database& first = partitions.front();
   if (!IsArchived(cluster, first) || first.archiving.replaces) co_return {};
   const Duration patience = ShortPatience(cluster);
   co_await ArchiveLastWrites(cluster, first.id);
   NEAP_CO_TRY(co_await Scrub(cluster, partitions, patience));
-  for (const Uptime until = cluster.runtime().Now() + patience;;
-       co_await io::Sleep(cluster.runtime(), kPause)) {
-    // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
-    Result<> archived = (co_await ArchivePresent(cluster, first.id, patience)).map([](Instant) {});
-    if (archived) archived = co_await HoldAndArchive(cluster, first.id);
-    if (archived || cluster.runtime().Now() >= until) co_return archived;
+  const Uptime until = cluster.runtime().Now() + patience;
+  for (bool again = false;; again = true, co_await io::Sleep(cluster.runtime(), kPause)) {
+    const Result<> dropped = co_await TryToDrop(cluster, first.id, patience);
+    // A failover, or a stall of etcd, may take all of the first try.
+    if (dropped || (again && cluster.runtime().Now() >= until)) co_return dropped;
   }
 }
 

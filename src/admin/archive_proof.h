@@ -28,11 +28,13 @@ class ProofOfPresent {
   bool needs_mending_ = false;
 };
 
-// The hosts do the reading for these two, and upload again what the store has lost.
+// The hosts do the reading for these two, and upload again what the store has lost. They
+// skip that if this fails.
+[[nodiscard]] Result<> CheckHostsCanReadBack(Cluster& cluster, const catalog::Database& record);
 
-// Fails unless a drop that follows at once can be undone from the archive, or is not meant to be.
-// On success its writers wait, for HoldWrites::kLongest at most.
-Task<Result<>> PrepareDrop(Cluster& cluster, Partitions partitions);
+// Records the drop of a database that is archived, or fails if that could not be undone. It leaves
+// any other alone. DropPartitions does the rest.
+Task<Result<>> DropOnceArchived(Cluster& cluster, Partitions partitions);
 // What was wrong with the archive of that database, or could not be checked.
 Task<Result<std::vector<std::string>>> VerifyArchived(Cluster& cluster, std::string name);
 

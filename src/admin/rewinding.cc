@@ -155,7 +155,7 @@ class Rewinding {
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
-        co_await io::WithTimeout(cluster_.runtime(), kHold / 2, HoldAndDrop(all, caller, copy));
+        co_await io::WithTimeout(cluster_.runtime(), kHold * 4 / 5, HoldAndDrop(all, caller, copy));
     if (decided) co_return decided;
     // If this fails, the primaries end their stops themselves.
     NEAP_CO_TRY(co_await ForEachPartition(all.size(), [&](std::size_t i) -> Task<Result<>> {

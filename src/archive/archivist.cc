@@ -185,7 +185,7 @@ Task<> Archivist::EndAbandonedStops() {
         stopped.push_back(replica->record());
     }
     if (stopped.empty()) continue;
-    co_await io::Sleep(context_.runtime, HoldWrites::kLongest / 2);
+    co_await io::Sleep(context_.runtime, HoldWrites::kLongest * 4 / 5);
     std::ignore = co_await ForEach(
         stopped.size(), catalog::kPartitionsAtOnce, [&](std::size_t i) -> Task<Result<>> {
           for (const std::uint64_t rewind : stopped[i].archiving.stopped_by)

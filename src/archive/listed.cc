@@ -4,6 +4,7 @@
 
 #include "archive/chain.h"
 #include "archive/salvage_entry.h"
+#include "archive/unreadable.h"
 
 namespace neap::archive {
 
@@ -57,7 +58,8 @@ std::string_view WhatIsLost(const Contents& contents, const std::optional<Snapsh
 Task<Result<bool>> MayGoOn(const Vault& vault, DbId id, const Contents& contents) {
   const std::vector<SegmentName> log = LogAfter(contents, contents.snapshots.back());
   if (log.empty()) co_return true;
-  const Result<Segment> last = co_await vault.GetSegment(id, log.back());
+  const Result<Segment> last =
+      co_await GetOrBlame(vault, [&] { return vault.GetSegment(id, log.back()); });
   if (!last && last.error().kind == ErrorKind::kDamaged) co_return false;
   if (!last) co_return Failure(last.error());
   co_return last->writes.empty() ||

@@ -19,7 +19,21 @@ class Finder {
   Finder(const Vault& vault, DbId db, std::string_view name, Contents contents)
       : vault_(vault), db_(db), name_(name), contents_(std::move(contents)) {}
 
+  // The log may lead on past a damaged snapshot, as it does past one that is missing.
   Task<Result<Routes>> To(Instant at) {
+    const Result<Routes> direct = co_await FromLastSnapshot(at);
+    if (direct || !damaged_) co_return direct;
+    const Instant end = std::min(at, NewestMoment(contents_));
+    while (damaged_) {
+      std::erase(contents_.snapshots, *damaged_);
+      Result<Routes> longer = co_await FromLastSnapshot(at);
+      if (longer && longer->moment >= end) co_return longer;
+    }
+    co_return direct;
+  }
+
+  Task<Result<Routes>> FromLastSnapshot(Instant at) {
+    damaged_.reset();
     const SnapshotName* const base = Last([at](auto& one) { return one.moment <= at; });
     if (base == nullptr && contents_.snapshots.empty())
       co_return Fail(ErrorKind::kNotFound, "the archive has no snapshot of '{}'", name_);
@@ -28,7 +42,8 @@ class Finder {
                      "the archive has no snapshot of '{}' at or before {}. Its oldest is of {}",
                      name_, FormatTime(at), FormatMoment(contents_.snapshots.front().moment));
     }
-    std::vector<SegmentName> log = LogAfter(contents_, *base);
+    std::vector<SegmentName> log;
+    if (base->moment < at) log = LogAfter(contents_, *base);
     const auto past = std::ranges::find_if(log, [at](auto& one) { return one.moment >= at; });
     const bool reached = base->moment == at || past != log.end();
     if (past != log.end()) log.erase(past + 1, log.end());
@@ -118,7 +133,9 @@ class Finder {
 
   Task<Result<Route>> Describe(SnapshotName base, std::vector<SegmentName> log) {
     Route route{.db = db_, .begins = base.moment, .log = std::move(log)};
-    NEAP_CO_LET(route.snapshot, co_await vault_.GetSnapshot(db_, base));
+    Result<Snapshot> snapshot = co_await vault_.GetSnapshot(db_, base);
+    if (!snapshot && snapshot.error().kind == ErrorKind::kDamaged) damaged_ = base;
+    NEAP_CO_LET(route.snapshot, std::move(snapshot));
     route.record = route.snapshot.record;
     route.slots = CountSlots(route.snapshot.image.manifest, route.record);
     if (route.log.empty()) co_return route;
@@ -132,6 +149,7 @@ class Finder {
   DbId db_;
   std::string_view name_;
   Contents contents_;
+  std::optional<SnapshotName> damaged_;  // The one that the last try failed at.
 };
 
 // A mark stands for any time up to `every` after it, whatever was written.

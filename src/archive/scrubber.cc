@@ -6,6 +6,7 @@
 #include <map>
 
 #include "archive/chain.h"
+#include "archive/unreadable.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/rare.h"
@@ -119,7 +120,7 @@ Task<> Scrubber::Run(Vault vault, Believed believed) {
 }
 
 Task<Result<Scrubber::Flaw>> Scrubber::CheckMark(const Vault& vault, MarkName mark) {
-  const Result<Mark> read = co_await vault.GetMark(db_, mark);
+  const Result<Mark> read = co_await GetOrBlame(vault, [&] { return vault.GetMark(db_, mark); });
   if (read) co_return Flaw::kNone;
   if (read.error().kind != ErrorKind::kDamaged) co_return Failure(read.error());
   NEAP_CO_LET(const Contents listed, co_await vault.ListMarks(db_));
@@ -139,7 +140,8 @@ Task<Result<Scrubber::Flaw>> Scrubber::CheckChain(const Vault& vault, Believed b
     if (newest.stamp.position < believed.snapshot ||
         (log.empty() ? newest.stamp.position : log.back().end) < believed.end)
       co_return Flaw::kInChain;
-    const Result<Snapshot> snapshot = co_await vault.GetSnapshot(db_, newest);
+    const Result<Snapshot> snapshot =
+        co_await GetOrBlame(vault, [&] { return vault.GetSnapshot(db_, newest); });
     if (!snapshot && snapshot.error().kind == ErrorKind::kDamaged) co_return Flaw::kInChain;
     NEAP_CO_TRY(snapshot);
     NoteSound("snapshot");
@@ -174,7 +176,8 @@ Task<Result<>> Scrubber::Read(const Vault& vault, std::vector<std::string> names
   const bool hurried = pass_->hurried;
   const auto read = [&](std::size_t i) -> Task<Result<>> {
     const Semaphore::Permit turn = co_await (hurried ? turns_.hurried : turns_.paced).Acquire();
-    const Result<Bytes> bytes = co_await vault.Get(db_, names[i]);
+    const Result<Bytes> bytes =
+        co_await GetOrBlame(vault, [&] { return vault.Get(db_, names[i]); });
     if (!bytes && bytes.error().kind != ErrorKind::kDamaged) co_return Failure(bytes.error());
     if (bytes) {
       NoteSound(names[i]);

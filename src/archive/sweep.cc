@@ -1,6 +1,7 @@
 #include "archive/sweep.h"
 
 #include <algorithm>
+#include <map>
 
 #include "archive/chain.h"
 #include "base/rare.h"
@@ -86,15 +87,18 @@ class Marks {
 // to no moment either, and must hold up no erasure. A later sweep deletes it when its time comes.
 Task<Result<Due>> SweepMarks(const Vault& vault, DbId first, const Contents& contents, Terms terms,
                              Instant now, Holding& holding) {
-  for (std::set<MarkName> unreadable;;) {
+  constexpr int kTries = 3;  // One read may be wrong by itself.
+  for (std::map<MarkName, int> failures;;) {
     NEAP_CO_LET(Contents listed, co_await vault.ListMarks(first));
-    std::erase_if(listed.marks, [&](const MarkName& one) { return unreadable.contains(one); });
+    std::erase_if(listed.marks, [&](const MarkName& one) {
+      return failures.contains(one) && failures[one] >= kTries;
+    });
     Marks marks(vault, first, holding.id, std::move(listed));
     Result<Due> due = co_await marks.DeleteDue(contents, terms, now);
     if (const std::optional<MarkName>& failed = marks.unreadable()) {
       // Under another key they would all seem damaged.
-      if (unreadable.empty()) NEAP_CO_TRY(co_await vault.CheckLabel());
-      unreadable.insert(*failed);
+      if (failures.empty()) NEAP_CO_TRY(co_await vault.CheckLabel());
+      ++failures[*failed];
       continue;
     }
     if (!marks.all().empty()) {
@@ -102,15 +106,6 @@ Task<Result<Due>> SweepMarks(const Vault& vault, DbId first, const Contents& con
       holding.marked = marks.all().back().moment;
     }
     co_return due;
-  }
-}
-
-// What only a damaged snapshot needs is of no use, and must not outstay its deadline.
-Task<Result<Snapshot>> OldestReadable(const Vault& vault, DbId db, const Contents& contents) {
-  for (const SnapshotName* name = contents.snapshots.data();; ++name) {
-    Result<Snapshot> read = co_await vault.GetSnapshot(db, *name);
-    if (read || read.error().kind != ErrorKind::kDamaged || name == &contents.snapshots.back())
-      co_return read;
   }
 }
 
@@ -131,7 +126,7 @@ Task<Result<>> DeleteDue(const Vault& vault, Contents& contents, Terms terms, In
     NEAP_CO_TRY(co_await vault.Delete(db, TakePartsThrough(contents, terms.series)));
   }
   if (contents.snapshots.empty()) co_return {};
-  NEAP_CO_LET(const Snapshot oldest, co_await OldestReadable(vault, db, contents));
+  NEAP_CO_LET(const Snapshot oldest, co_await vault.GetSnapshot(db, contents.snapshots.front()));
   // Moments from before its first split need no mark.
   if (terms.first_partition && CountSlots(oldest.image.manifest, oldest.record) == kHashSlots)
     holding.first_marked =

@@ -7,6 +7,7 @@
 
 #include "archive/listed.h"
 #include "archive/newest.h"
+#include "archive/unreadable.h"
 #include "base/checksum.h"
 #include "base/codec.h"
 
@@ -259,7 +260,9 @@ bool Writer::LogIsDue(Duration every) const {
   if (shipper_.end() == nullptr) return false;
   if (hurried_ > shipping_.done || shipped_passwords_ != record().passwords) return true;
   // After a restart, only the log can show that a flush which changed no file had no writes.
-  if (!changed_ && history().manifest().flushed_index > shipped() && Elapsed(shipping_, every))
+  // And a record that was changed back needs no snapshot, though the last segment has the other.
+  if (!changed_ && (history().manifest().flushed_index > shipped() || unrecorded_) &&
+      Elapsed(shipping_, every))
     return true;
   // Writes that have been flushed take memory only for this.
   const auto* const kept = replica_->store().recent().oldest();
@@ -352,13 +355,18 @@ Scrubbed Writer::Scrub(const Vault& vault, std::uint64_t epoch, Uptime asked) {
   if (epoch != epoch_ || asked > runtime_.Now()) {
     asked = runtime_.Now();
     snapshots_.rest_until = {};
+    // A store that is slower than the rewrites takes parts for ever, and gets no nearer.
+    last_useful_part_ = uploader_.parts_uploaded();
+    for (const FileInfo& file : engine::Files(history().manifest()))
+      last_useful_part_ += CountParts(file);
   }
   scrubber_.Hurry(asked);
   Review(vault);
   return {.epoch = epoch_,
           .asked = asked,
           .whole = Based() && scrubber_.PassedSince(asked),
-          .progress = scrubber_.objects_read() + (Based() ? 0 : uploader_.parts_uploaded()),
+          .progress = scrubber_.objects_read() +
+                      (Based() ? 0 : std::min(uploader_.parts_uploaded(), last_useful_part_)),
           .flaws = scrubber_.flaws(),
           .loss = scrubber_.LossSince(asked),
           .trouble = Report().trouble};
@@ -424,7 +432,8 @@ Task<Result<>> Writer::SweepAndAdopt(const Vault& vault, Instant now) {
     archived_at_ = contents.snapshots.back().moment;
     if (EndOf(contents).position.epoch > epoch_)
       co_return Fail(ErrorKind::kUnavailable, "the archive has a later primary's objects");
-    Result<Snapshot> got = co_await vault.GetSnapshot(holding_.id, contents.snapshots.back());
+    Result<Snapshot> got = co_await GetOrBlame(
+        vault, [&] { return vault.GetSnapshot(holding_.id, contents.snapshots.back()); });
     if (!got && got.error().kind != ErrorKind::kDamaged) co_return Failure(got.error());
     if (got && archived_.series == terms.series) newest = *std::move(got);
     shipper_.tally().floor = std::min(shipper_.tally().floor, LogFloor(contents));

@@ -138,6 +138,7 @@ class Writer {
 
   std::uint64_t flaws_ = 0;  // That the scrubber has found.
   std::uint64_t flaws_swept_ = 0;
+  std::uint64_t last_useful_part_ = 0;  // As the uploader counts, for the last Scrub.
   std::uint64_t segments_swept_ = 0;
   Uptime last_sweep_;
   std::optional<replication::Position> marked_at_sweep_;

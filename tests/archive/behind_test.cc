@@ -57,6 +57,18 @@ TEST_F(Behind, CountsAChangeOfTheRecord) {
   }
 }
 
+// Bug 31.163.
+TEST_F(Behind, EndsThoughASettingWasChangedBack) {
+  Must(admin::SetArchive(admin(), {.every = 1min}));
+  Must(admin::ChangeDatabase(admin(), "acme", {{.max_bytes = kGiB}}));
+  world().RunFor(5s);
+  Must(admin::ChangeDatabase(admin(), "acme", {{.max_bytes = 2 * kGiB}}));
+  Must(admin::ArchivePresent(admin(), kDb));
+  Must(admin::ChangeDatabase(admin(), "acme", {{.max_bytes = kGiB}}));
+  world().RunFor(2min);
+  EXPECT_EQ(Seconds(), 0);
+}
+
 // Bug 30.156.
 TEST_F(Behind, IsUnknownWithNoPrimary) {
   EXPECT_EQ(insight::CountUnreported(world().Run(admin::SurveyFleet(admin()))), 0);

@@ -93,7 +93,7 @@ TEST_F(SlowPrimary, GoesOnPastASegmentWhoseAnswerWasLost) {
 // Bug 30.88. Each try at archiving the present takes longer than a primary usually waits for.
 TEST_F(SlowPrimary, LetsARewindBeginAndGiveUp) {
   const Instant first = world().WallTime();
-  store->conditions().latency = {1200ms, 1210ms};
+  store->conditions().latency = {1700ms, 1710ms};
   bool begun = false;
   const auto agree = [&](std::string_view) {
     begun = true;
@@ -106,11 +106,19 @@ TEST_F(SlowPrimary, LetsARewindBeginAndGiveUp) {
   ExpectFilled(0, kKeys, "first");
 }
 
+// Bug 31.165. Reading back must leave a slow store the time that it had.
+TEST_F(SlowPrimary, IsRewoundThoughTheCommandIsSlowToo) {
+  const Instant first = world().WallTime();
+  store->conditions().latency = conditions.latency = {590ms, 600ms};
+  Must(admin::Rewind(admin(), StoresOf(desk()), "acme", first,
+                     [](std::string_view) { return Result<>(); }));
+}
+
 // Bug 31.20. Shipping takes longer than a primary usually waits for.
 TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   store->conditions().latency = {740ms, 750ms};
   Fill(0, kKeys, "second");
-  Must(admin::PrepareDrop(admin(), {Record()}));
+  Must(admin::DropOnceArchived(admin(), {Record()}));
   Must(admin::DropDatabase(admin(), kDb));
   ExpectRestores(std::nullopt, "second");
 }

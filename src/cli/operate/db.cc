@@ -307,13 +307,16 @@ Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) 
     NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
                         options.yes));
   }
-  Result<> prepared;
-  if (!options.archive) prepared = co_await admin::PrepareDrop(cluster, records);
   std::string unsaved;
-  if (!prepared) {
+  const auto ask_unless = [&](const Result<>& saved) -> Result<> {
+    if (saved) return {};
     unsaved = "the archive may lack some or all of it, and then it can't be restored: " +
-              prepared.error().message;
-    NEAP_CO_TRY(Confirm(fmt::format("drop '{}', though {}", options.name, unsaved), options.yes));
+              saved.error().message;
+    return Confirm(fmt::format("drop '{}', though {}", options.name, unsaved), options.yes);
+  };
+  if (!options.archive) {
+    NEAP_CO_TRY(ask_unless(admin::CheckHostsCanReadBack(cluster, records.front())));
+    NEAP_CO_TRY(ask_unless(co_await admin::DropOnceArchived(cluster, records)));
   }
   NEAP_CO_LET(const auto views, co_await admin::DropPartitions(cluster, records));
   if (options.archive) NEAP_CO_TRY(co_await admin::EraseDroppedFromArchive(cluster, options.name));
@@ -370,6 +373,14 @@ Task<Result<Outcome>> Verify(admin::Cluster& cluster, const NamedOptions& option
   }
   outcome.text = table.Text();
   for (const std::string& problem : problems) outcome.text += problem + "\n";
+  Result<> read;
+  if (cluster.directory().settings().archive) {
+    NEAP_CO_LET(const auto partitions, co_await admin::FindPartitions(cluster, options.name));
+    read = admin::CheckHostsCanReadBack(cluster, partitions.front());
+  }
+  outcome.json["caution"] = read ? Json() : Json(read.error().message);
+  if (!read)
+    outcome.text += fmt::format("The archive was not checked: {}.\n", read.error().message);
   if (!problems.empty()) {
     outcome.result = Fail(
         ErrorKind::kDamaged,

@@ -109,6 +109,7 @@ Task<Result<Bytes>> ObjectStore::Get(std::string name) {
   return Call([name](Bucket& bucket) -> Result<Bytes> {
     const auto found = bucket.objects.find(name);
     if (found == bucket.objects.end()) return Fail(ErrorKind::kNotFound, "there is no {}", name);
+    if (bucket.unreadable.contains(name)) return Fail(ErrorKind::kUnknown, "cannot read {}", name);
     return found->second;
   });
 }

@@ -36,7 +36,8 @@ struct Bucket {
   bool keeps_versions = false;
   std::vector<Bytes> old_versions;
   std::set<std::string> harmed;
-  std::uint64_t requests = 0;  // That reached it.
+  std::set<std::string> unreadable;  // Each get of these fails as if the store did.
+  std::uint64_t requests = 0;        // That reached it.
 };
 
 class ObjectStore final : public io::ObjectStore {
