@@ -14,4 +14,4 @@
 
 **What it costs.** A drop changes each partition's record once more. After a rewind or a drop that is killed, writers wait 4.5 s longer. A store that fails most requests can be blamed for a loss that it has not had, which costs an upload.
 
-**The tests.** Those in `tests/archive` that name these ids. 31.166 and 31.167 have none yet.
+**The tests.** Those in `tests/archive` that name these ids.

@@ -242,6 +242,13 @@ TEST_F(Chained, ButShouldNotKeepThoseOfEarlierOnes) {
                           "bug 31.60");
 }
 
+// Bug 31.167.
+TEST_F(Chained, ReadingBackIsSaidToNeedTheNewFormat) {
+  EXPECT_TRUE(admin::CheckHostsCanReadBack(admin(), Record()));
+  desk().runtime().set_format(Format::kV6);
+  EXPECT_FALSE(admin::CheckHostsCanReadBack(admin(), Record()));
+}
+
 // Bug 31.164.
 TEST_F(Chained, AnObjectThatTheStoreCannotReadIsReplaced) {
   for (const char* kind : {"snapshot", "file"}) {

@@ -123,6 +123,19 @@ TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   ExpectRestores(std::nullopt, "second");
 }
 
+// Bug 31.166.
+TEST(StoreSlowerThanTheRewrites, HoldsUpNoDropForEver) {
+  Rig rig;
+  rig.Fill(0, 4000, std::string(1000, 'v'));
+  rig.Must(admin::PurgeDatabase(rig.admin(), "acme", true));
+  rig.conditions.latency = {290ms, 300ms};
+  ASSERT_TRUE(rig.TurnOn());
+  rig.world().RunFor(30s);
+  const Duration began = rig.world().elapsed();
+  EXPECT_FALSE(rig.world().Run(admin::DropOnceArchived(rig.admin(), {rig.Record()}), 20min));
+  EXPECT_LT(rig.world().elapsed() - began, 10min);
+}
+
 // Bug 30.103. The empty folder beneath a mount takes whatever it is given.
 TEST(ArchiveInAFolder, GetsNoDataOnceItIsUnmounted) {
   Rig rig;
