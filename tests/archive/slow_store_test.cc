@@ -1,5 +1,8 @@
 // Uploads that a slow store lets other events overtake.
+#include <gtest/gtest-spi.h>
+
 #include "admin/archive_proof.h"
+#include "admin/rewinding.h"
 #include "tests/archive/rig.h"
 
 namespace neap::archive {
@@ -87,13 +90,50 @@ TEST_F(SlowPrimary, GoesOnPastASegmentWhoseAnswerWasLost) {
   ExpectRestores(written, "first");
 }
 
-// Bugs 30.88 and 31.20. Shipping takes longer than a primary usually waits for.
+// Bug 30.88. Each try at archiving the present takes longer than a primary usually waits for.
+TEST_F(SlowPrimary, LetsARewindBeginAndGiveUp) {
+  const Instant first = world().WallTime();
+  store->conditions().latency = {1700ms, 1710ms};
+  bool begun = false;
+  const auto agree = [&](std::string_view) {
+    begun = true;
+    return Result<>();
+  };
+  const auto rewound =
+      world().Run(admin::Rewind(admin(), StoresOf(desk()), "acme", first, agree), 1h);
+  EXPECT_TRUE(begun);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(rewound) << "bug 31.61", "bug 31.61");
+  ExpectFilled(0, kKeys, "first");
+}
+
+// Bug 31.165. Reading back must leave a slow store the time that it had.
+TEST_F(SlowPrimary, IsRewoundThoughTheCommandIsSlowToo) {
+  const Instant first = world().WallTime();
+  store->conditions().latency = conditions.latency = {590ms, 600ms};
+  Must(admin::Rewind(admin(), StoresOf(desk()), "acme", first,
+                     [](std::string_view) { return Result<>(); }));
+}
+
+// Bug 31.20. Shipping takes longer than a primary usually waits for.
 TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   store->conditions().latency = {740ms, 750ms};
   Fill(0, kKeys, "second");
-  Must(admin::PrepareDrop(admin(), {Record()}));
+  Must(admin::DropOnceArchived(admin(), {Record()}));
   Must(admin::DropDatabase(admin(), kDb));
   ExpectRestores(std::nullopt, "second");
+}
+
+// Bug 31.166.
+TEST(StoreSlowerThanTheRewrites, HoldsUpNoDropForEver) {
+  Rig rig;
+  rig.Fill(0, 4000, std::string(1000, 'v'));
+  rig.Must(admin::PurgeDatabase(rig.admin(), "acme", true));
+  rig.conditions.latency = {290ms, 300ms};
+  ASSERT_TRUE(rig.TurnOn());
+  rig.world().RunFor(30s);
+  const Duration began = rig.world().elapsed();
+  EXPECT_FALSE(rig.world().Run(admin::DropOnceArchived(rig.admin(), {rig.Record()}), 20min));
+  EXPECT_LT(rig.world().elapsed() - began, 10min);
 }
 
 // Bug 30.103. The empty folder beneath a mount takes whatever it is given.
