@@ -31,6 +31,7 @@ class Usage : public testing::Test {
     rig.machine(host).Kill();
     sim::Disk::Image image = rig.machine(host).disk().TakeImage();
     std::erase_if(image.files, [](const auto& file) { return file.first.starts_with("usage/"); });
+    std::erase_if(image.folders, [](const auto& folder) { return folder.starts_with("usage"); });
     rig.machine(host).disk().Restore(image);
     rig.Start(host);
   }

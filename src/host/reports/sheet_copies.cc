@@ -64,10 +64,10 @@ Task<Result<>> SheetCopies::HandOver() {
 }
 
 Task<> SheetCopies::RepairForEver() {
-  // A disk with no sheets may be a new one, in the place of one that had a third of their copies.
-  const auto held = co_await store_.List(SheetStore::Copies::kAll);
+  // A new disk may be in the place of one that had a third of the copies of some sheets.
+  const bool is_new = co_await store_.IsNew();
   while (!context_.directory.ready()) co_await io::Sleep(runtime_, 1s);
-  Duration pause = held && held->empty() ? 1s : kLookPause;
+  Duration pause = is_new ? 1s : kLookPause;
   for (SheetRing repaired_for;; pause = kLookPause) {
     co_await io::Sleep(runtime_, pause);
     const SheetRing ring = CurrentRing();

@@ -45,6 +45,12 @@ Task<Result<>> SheetStore::AwaitWritten() {
   co_return {};
 }
 
+Task<bool> SheetStore::IsNew() {
+  const bool has_folder = (co_await disk_.List(kUsageFolder)).has_value();
+  std::ignore = co_await Open();
+  co_return !has_folder;
+}
+
 Task<Result<>> SheetStore::Open() {
   const Semaphore::Permit alone = co_await opening_.Acquire();
   if (opened_) co_return {};

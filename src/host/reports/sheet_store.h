@@ -17,6 +17,9 @@ class SheetStore {
   void Keep(Sheet sheet);
   Task<Result<>> AwaitWritten();
 
+  // Whether no host has run on this disk. Only the first call can tell.
+  Task<bool> IsNew();
+
   enum class Copies : std::uint8_t { kWritten, kSound, kAll };
   Task<Result<std::vector<SheetId>>> List(Copies copies);
   Task<Result<Sheet>> Read(SheetId id);
