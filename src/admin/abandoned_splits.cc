@@ -1,5 +1,7 @@
 #include "admin/abandoned_splits.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "admin/creating.h"
@@ -32,7 +34,10 @@ Abandoned WasAbandoned(const Survey& survey, const Database& stray) {
   Abandoned answer = Abandoned::kNo;
   for (const DatabaseView& view : survey.databases) {
     const Database& record = view.record;
-    if (WholeId(record) != WholeId(stray) || !view.in_catalog || record.dropped) continue;
+    if (WholeId(record) != WholeId(stray) || record.dropped) continue;
+    // The catalog may have been lost again since a loss was accepted.
+    const bool went_on = WasOverruled(record) && HasBegun(stray) && !WasOverruled(stray);
+    if (!view.in_catalog && !went_on) continue;
     if (record.id == WholeId(stray)) unmapped = !SendsSlotsTo(record, number);
     if (ServesSlotsOf(view, stray)) {
       answer = Abandoned::kYes;
@@ -48,6 +53,12 @@ Task<Result<>> CheckNoChildIsMissed(Cluster& cluster, Database first) {
   if (!MayHaveStrayChild(first)) co_return {};
   NEAP_CO_LET(const Survey survey,
               co_await cluster.Persevere([&] { return SurveyCatalog(cluster); }));
+  if (!survey.marks.unheard.empty()) {
+    co_return Fail(ErrorKind::kInvalid,
+                   "a rebuild did without {}, which may have a partition of it. Run `neap catalog "
+                   "rebuild` with them back, or `neap host remove --wiped`",
+                   fmt::join(survey.marks.unheard, ", "));
+  }
   for (const DatabaseView& view : survey.databases) {
     const Database& child = view.record;
     if (view.in_catalog || WholeId(child) != first.id || !HasBegun(child) ||

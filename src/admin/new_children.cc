@@ -38,7 +38,10 @@ std::vector<const DatabaseView*> WithSlots(const WholeView& whole) {
   std::erase_if(views, [&whole](const DatabaseView* view) {
     return !view->serving() && ParentOf(view->record) &&
            std::ranges::any_of(whole.partitions, [view](const DatabaseView* earlier) {
-             return ServesSlotsOf(*earlier, view->record);
+             return ServesSlotsOf(*earlier, view->record) &&
+                    SlotsOf(view->record)
+                            .Without(earlier->primary()->slots.value_or(SlotSet::All()))
+                            .Count() == 0;
            });
   });
   return views;

@@ -161,9 +161,9 @@ class Rebuild {
         co_await ForEach(lost_.size(), kAtOnce, [&](std::size_t i) { return PutBack(lost_[i]); }));
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return cluster_.catalog().CheckLife(life_); }));
     NEAP_CO_TRY(co_await ResumeRewinds(cluster_, survey_));
-    NEAP_CO_TRY(co_await RepeatSplits(cluster_, abandoned_));
     NEAP_CO_TRY(co_await NoteLatecomers());
     NEAP_CO_TRY(co_await NoteUnheard());
+    NEAP_CO_TRY(co_await RepeatSplits(cluster_, abandoned_));
     NEAP_CO_TRY(co_await SettleNames());
     NEAP_CO_TRY(co_await cluster_.Persevere([&] { return CheckThawed(); }));
     rebuilt_.databases = put_back_.size();

@@ -227,8 +227,10 @@ Task<Result<>> Splitter::BeginSplit(Whole& whole) {
   NEAP_CO_LET(const catalog::Marks marks, co_await catalog_.ReadMarks());
   if (marks.reserved.contains(catalog::kEveryName) || marks.reserved.contains(child.name))
     co_return NotNow();
-  // If the rebuild was told to do without that host, its record and its log must give way to these.
   if (marks.rebuilt && first.version >= catalog::kLeap) {
+    // So may one that a rebuild did without, and that child may alone have its keys.
+    if (!marks.unheard.empty()) co_return NotNow();
+    // An old child that a rebuild of all hosts has left out is void, and must give way to this one.
     child.version = first.version;
     Overrule(child, std::max(*marks.rebuilt, runtime_.WallTime()));
   }

@@ -64,6 +64,14 @@ class AbandonedSplitTest : public LostCatalogTest {
     world.RunFor(30s);
   }
 
+  // Only a rebuild that hears those hosts can tell that their child is void.
+  void SplitOnceTheyAreHeard(std::uint32_t count) {
+    ASSERT_THAT(Refusal(ChangePartitions(Operator(), "acme", {.count = count})),
+                HasSubstr("did without"));
+    EXPECT_THAT(Rebuild().frozen, IsEmpty());
+    ASSERT_EQ(Refusal(ChangePartitions(Operator(), "acme", {.count = count})), "");
+  }
+
   void ExpectAllThere(std::size_t partitions) {
     EXPECT_EQ(rig.Must(FindLatestPartitions(Operator(), "acme")).size(), partitions);
     rig.ExpectFilled(3, Rig::kKeys, "second");
@@ -82,7 +90,7 @@ TEST_P(SplitAgainTest, ItsNewChildIsNotTakenForTheOld) {
   const auto [before, after] = GetParam();
   AbandonUnborn(before);
   rig.Fill(3, Rig::kKeys, "second");
-  ASSERT_EQ(Refusal(ChangePartitions(Operator(), "acme", {.count = after})), "");
+  SplitOnceTheyAreHeard(after);
   ExpectAllThere(after);
 }
 
@@ -92,7 +100,7 @@ INSTANTIATE_TEST_SUITE_P(IntoAnotherNumber, SplitAgainTest,
 TEST_F(AbandonedSplitTest, ANewChildTakesNothingFromTheLogOfAnOldOne) {
   AbandonBorn();
   rig.Fill(3, Rig::kKeys, "second");
-  ASSERT_EQ(Refusal(ChangePartitions(Operator(), "acme", {.count = 3})), "");
+  SplitOnceTheyAreHeard(3);
   ExpectAllThere(3);
 }
 
@@ -102,6 +110,28 @@ TEST_F(AbandonedSplitTest, AnotherRebuildKeepsWhatTheParentHasTakenSince) {
   rig.Fill(3, Rig::kKeys, "second");
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
   ExpectAllThere(2);
+}
+
+// Bug 31.190.
+TEST_F(AbandonedSplitTest, SoDoesOneAfterTheCatalogIsLostAgain) {
+  AbandonBorn();
+  rig.Fill(3, Rig::kKeys, "second");
+  LoseTheCatalog();
+  Rebuild();
+  world.RunFor(30s);
+  rig.ExpectFilled(3, Rig::kKeys, "second");
+}
+
+// Bugs 31.193 to 31.195.
+TEST_F(AbandonedSplitTest, TheControllerOverrulesNoChildOfAHostThatIsUnheard) {
+  MissBorn();
+  AskForSplit(3);
+  world.RunFor(5s);
+  Start({0, 1});
+  world.RunFor(30s);
+  Rebuild();
+  world.RunFor(30s);
+  rig.ExpectFilled(3, Rig::kKeys, "first");
 }
 
 TEST_F(AbandonedSplitTest, EvenIfThatIsNotServing) {
