@@ -21,8 +21,8 @@ It is `KeepingFence::Judge`, for local and forwarded writes alike. The look is t
 
 Nobody asks at the head of a line, and a write is sent back for being passed twice at most, so [25.1](bugs/25.1-late-writes-made-each-other-late.md) does not return.
 
-It retires `AwaitEcho`, `doubtful`, `OnReply`, `replied_`, `replied_after_end_`, `kEndFollows`, `MayHaveGone`, `IsOnTrust`, `MustHaveClient`, `AwaitSending`, the recall of a doubtful connection from its desk,
-and the manual's bound about a close after a reply. It adds `host/write_history.*`, and more lines than it removes.
+It retires `AwaitEcho`'s verdict, `OnReply`, `replied_`, `replied_after_end_`, `kEndFollows`, `MayHaveGone`, `IsOnTrust`, `MustHaveClient`,
+and the manual's bound about a close after a reply. A reset still counts as a close. It adds `host/write_history.*`, and more lines than it removes.
 
 **The keys** are those of the commands that really ran, also inside scripts, and whether or not they changed anything. A script's reads count as its writes when it is the newer one.
 
@@ -53,13 +53,15 @@ None of these was built.
 - **That a second try is only slower.** It counted against `--max-ops` again, so a tenant at half of its limit had writes refused, in `PartitionLimits`. It no longer counts.
 - **That a slow link alone shows 30.60 and 30.61.** Over an idle one the first try lapses, and the second finds the close. The client must have just written.
 
+[A test on real processes](bugs/31.175-what-the-rule-for-ends-missed.md) then found eight more, two of them losses.
+
 ## What it costs
 
 - Each write command hashes its keys, and each batch adds them to a queue of at most 4 MiB for each shard.
 - Where a forwarded write takes over 0.41 s and its key is busy, it crosses twice, and that key's other writers wait for one round trip. Before, that began once it took 0.4 s to arrive.
 - A client whose input is backed up gets `TRYAGAIN` for a write that was passed on its key while young, and is then late. No look could show its close.
 - A load that only stops sending gets `TRYAGAIN` from its first late pop, or write of a key that another client has written since its end, or after a change of primary.
-  So does a short, slow one that begins within 0.4 s of another's write of its keys. Until format 7, so does every late write of such a load that is forwarded.
+  So does a short, slow one that begins within 0.4 s of another's write of its keys.
 - Each late batch of such a load that is forwarded waits for another host's clock.
 
 ## What is still open

@@ -113,6 +113,19 @@ Result<> Attendance::CheckPresent() {
   return {};
 }
 
+bool Attendance::may_bring_reset() {
+  return pipelined_ && !awaited_reset_ && !gone_ && late() && ended();
+}
+
+Task<> Attendance::AwaitReset() {
+  constexpr Duration kPause = 20ms;
+  const Uptime deadline = runtime_.Now() + 1s;
+  awaited_reset_ = true;
+  do {
+    co_await io::Sleep(runtime_, kPause);
+  } while (!stream_.broken() && stream_.untaken_bytes() > 0 && runtime_.Now() < deadline);
+}
+
 Result<> Attendance::Verify() { return ended() ? Dismiss() : Result<>(); }
 
 Failure Attendance::Dismiss() {

@@ -90,6 +90,10 @@ class Attendance final : public Caller {
   [[nodiscard]] bool backlogged() const override { return paused_; }
   [[nodiscard]] bool is_worker() const override { return worker_; }
 
+  // A reset shows that a client has gone, though the lack of one shows nothing. So while
+  // may_bring_reset(), send the replies so far before a write, and then await that.
+  [[nodiscard]] bool may_bring_reset();
+  Task<> AwaitReset();
   // As CheckPresent, for a client that waits by its own wish. Any end counts.
   [[nodiscard]] Result<> Verify();
 
@@ -110,6 +114,7 @@ class Attendance final : public Caller {
   bool was_paused_ = false;  // Since the last input, so the next may have lain in the kernel.
   mutable bool ended_ = false;
   bool pipelined_ = false;  // The present request was sent without waiting for the last.
+  bool awaited_reset_ = false;
   bool gone_ = false;
   bool blocking_ = false;
   bool worker_ = false;

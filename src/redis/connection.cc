@@ -326,6 +326,8 @@ std::size_t Connection::max_unsent_bytes() const {
 // Sends what there is, and returns once the client has taken enough of it, or has been abandoned.
 Task<bool> Connection::AwaitReader(std::size_t max_unsent_bytes) {
   io::Runtime& runtime = commons_.runtime;
+  // At a desk, neither a reply's progress nor the reset that it may bring would show.
+  if (stream_->lent() && attendance_.may_bring_reset()) stream_->Await(/*may_be_lent=*/false, {});
   std::size_t least = SIZE_MAX;
   Uptime deadline;
   for (Flush(); stream_->unsent_bytes() > max_unsent_bytes; Flush()) {

@@ -102,7 +102,7 @@ Task<> Lanes::RunSideBySide(std::vector<Lane>& lanes, std::size_t room_bytes) {
     load.writes = load.writes || lane.steps.access() >= Access::kShrink;
     load.bytes += lane.steps.size_bytes();
   }
-  if (load.bulk()) co_await session_.AwaitIntake(load.bytes);
+  if (session_.MustWaitToSend(load)) co_await session_.AwaitSending(load);
   const Uptime began = session_.commons.runtime.Now();
   std::vector<Task<std::size_t>> runs;
   runs.reserve(lanes.size());

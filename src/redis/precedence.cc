@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/rare.h"
 #include "redis/limits.h"
+#include "redis/queue_work.h"
 #include "redis/used_keys.h"
 
 namespace neap::redis {
@@ -128,7 +129,13 @@ void NoteUsedKeys(const Call& call, const Signature& signature) {
   constexpr std::size_t kMostKeys = 128 * kKiB;
   UsedKeys* const used = call.venue.used;
   const bool writes = signature.access > Access::kRead;
-  if (used == nullptr || !(writes || call.in_script) || signature.access == Access::kNone) return;
+  if (used == nullptr || signature.access == Access::kNone) return;
+  // A short block's steps have been here already.
+  if (!call.in_script && signature.name != kBlockStep)
+    used->tells_data = used->tells_data || HasDataInReply(call);
+  if (!writes && !call.in_script) return;
+  used->removes = used->removes || (writes && signature.access != Access::kGrow &&
+                                    call.transaction.written_bytes() > call.written_before);
   used->resumed = used->resumed || call.resumed;
   used->script = used->script || call.in_script;
   // A script is judged by the commands that it calls, and the host's own steps name no key.
@@ -138,10 +145,15 @@ void NoteUsedKeys(const Call& call, const Signature& signature) {
   const auto [first, last, step] = PossibleKeys(signature);
   const std::size_t end = (last < 0 ? call.args.size() : 0) + last + 1;
   keys.any = keys.any || keys.hashes.size() + end > kMostKeys || IsAmong(kSweeping, signature);
-  for (std::size_t i = first; i < end && !keys.any; i += step) {
-    const std::uint64_t hash = HashKey(call.args[i]);
-    if (keys.hashes.empty() || keys.hashes.back() != hash) keys.hashes.push_back(hash);
-  }
+  const auto add = [&](FamilyIndex family) {
+    for (std::size_t i = first; i < end && !keys.any; i += step) {
+      const std::uint64_t hash = HashKey(call.args[i]) + family;
+      if (keys.hashes.empty() || keys.hashes.back() != hash) keys.hashes.push_back(hash);
+    }
+  };
+  if (!IsAmong(kCrossing, signature)) return add(call.family);
+  for (std::int64_t number = 0; const auto family = call.FamilyNumbered(number); ++number)
+    add(*family);
 }
 
 void NoteForBlocked(Call& call, const Signature& signature) {

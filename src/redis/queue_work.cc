@@ -88,13 +88,7 @@ std::size_t PoppedBytes(const Call& call) {
 // Of a command that has written. One that replies with data has taken that, unless it stores.
 bool NeedsClient(const Call& call, const Signature& signature) {
   if (signature.access == Access::kGrow && !signature.name.starts_with("eval")) return false;
-  // Numbers and nulls are no data, even in an array. No line that comes before a string is a part
-  // of one.
-  for (std::string_view rest = call.reply.From(call.reply_start); !rest.empty();) {
-    if (rest.starts_with('=') || (rest.starts_with('$') && !rest.starts_with("$-"))) return true;
-    rest.remove_prefix(std::min(rest.find('\n'), rest.size() - 1) + 1);
-  }
-  return false;
+  return HasDataInReply(call);
 }
 
 bool IsSetup(std::string_view name, Args args) {
@@ -143,6 +137,16 @@ bool AnyPops(Decoder& decoder, bool in_block) {
 }
 
 }  // namespace
+
+bool HasDataInReply(const Call& call) {
+  // Numbers and nulls are no data, even in an array. No line that comes before a string is a part
+  // of one.
+  for (std::string_view rest = call.reply.From(call.reply_start); !rest.empty();) {
+    if (rest.starts_with('=') || (rest.starts_with('$') && !rest.starts_with("$-"))) return true;
+    rest.remove_prefix(std::min(rest.find('\n'), rest.size() - 1) + 1);
+  }
+  return false;
+}
 
 bool HasPop(const Batch& batch) {
   Decoder decoder(batch.commands);

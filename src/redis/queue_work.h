@@ -13,6 +13,8 @@ void NoteShortBlock(Call& call);
 // For a command that stores new data this time, though its signature does not say so.
 void NoteNewData(Call& call);
 
+// Of the command that has just run.
+[[nodiscard]] bool HasDataInReply(const Call& call);
 // Whether one of its commands removes something that only its reply will then have.
 [[nodiscard]] bool HasPop(const Batch& batch);
 

@@ -288,7 +288,7 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   header.protocol = profile.protocol;
   found_no_room = false;
   const Load load{batch.access() >= Access::kShrink, batch.size_bytes(), header.may_wait};
-  if (load.bulk()) co_await AwaitIntake(load.bytes);
+  if (MustWaitToSend(load)) co_await AwaitSending(load);
   const Uptime began = commons.runtime.Now();
   Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
   NoteSent(load, began, footer || found_no_room);
@@ -298,6 +298,18 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
   }
   if (footer || found_no_room) co_return footer;
   co_return Failure(Explain(footer.error(), load.writes));
+}
+
+bool Session::MustWaitToSend(Load load) const {
+  return load.bulk() || (load.writes && pipe.attendance().may_bring_reset());
+}
+
+Task<> Session::AwaitSending(Load load) {
+  if (load.writes && pipe.attendance().may_bring_reset()) {
+    co_await pipe.AwaitReader(SIZE_MAX);
+    co_await pipe.attendance().AwaitReset();
+  }
+  if (load.bulk()) co_await AwaitIntake(load.bytes);
 }
 
 // If a repeat counted against the tenant's rate, a batch could be refused for its own first try.

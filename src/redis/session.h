@@ -131,8 +131,10 @@ struct Session {
   // Runs the batch and appends its replies to `out`. The error is a reply for the client.
   // A repeat is of a command that has been counted as an operation already.
   Task<Result<Footer>> Submit(Header header, bool repeat = false);
-  // Submit's parts, in their order, after AwaitIntake. Explain counts a failure, and makes a reply
+  // Submit's parts, in their order. Explain counts a failure, and makes a reply
   // of it.
+  [[nodiscard]] bool MustWaitToSend(Load load) const;
+  Task<> AwaitSending(Load load);
   [[nodiscard]] Batch Seal(PendingBatch& steps, const Header& header, bool repeat) const;
   void ExpectReplies(std::size_t last_bytes);
   void NoteSent(Load load, Uptime began, bool answered);

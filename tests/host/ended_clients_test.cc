@@ -107,6 +107,44 @@ TEST_F(EndedClients, NorOneThatChangedNothingAndUsedTheTime) {
   EXPECT_EQ(other_.Do({"GET", "k"}), "(nil)");
 }
 
+// Bug 31.176.
+TEST_F(EndedClients, TakeNothingByAReadAndATrim) {
+  ASSERT_EQ(other_.Do({"RPUSH", "jobs", "a", "b"}), "2");
+  for (const auto closed : {sim::Network::Closed::kResets, sim::Network::Closed::kTakes}) {
+    laptop_.network().conditions().closed = closed;
+    {
+      Tenant client(cluster_, laptop_, kOutsider);
+      ASSERT_EQ(client.Do({"SET", "other", "v"}), "OK");
+      cluster_.machine(kOutsider).runtime().Pause();
+      client.Send({"SELECT", "0"});
+      client.Send({"MULTI"});
+      client.Send({"LRANGE", "jobs", "0", "0"});
+      client.Send({"LTRIM", "jobs", "1", "-1"});
+      client.Send({"EXEC"});
+      world_.RunFor(600ms);
+    }
+    cluster_.machine(kOutsider).runtime().Resume();
+    world_.RunFor(5s);
+    EXPECT_EQ(other_.Do({"LLEN", "jobs"}), "2");
+  }
+}
+
+// Bug 31.177.
+TEST_F(EndedClients, ALongPipelineOfScriptsIsNotRefusedThoughAnUndeclaredKeyIsBusy) {
+  constexpr int kScripts = 10'000;
+  SetLatency(kOutsider, 10ms);
+  Tenant loader(cluster_, laptop_, kOutsider);
+  ASSERT_EQ(loader.Do({"SET", "n", "0"}), "OK");
+  for (int i = 0; i < kScripts; ++i)
+    loader.Send({"EVAL", "redis.call('INCR', 'n') return 1", "1", std::string(50, 'k')});
+  int refused = 0;
+  for (int i = 0; i < kScripts; ++i) {
+    if (i % 100 == 0) ASSERT_FALSE(other_.Do({"INCR", "n"}).starts_with('-'));
+    refused += loader.Receive() == "1" ? 0 : 1;
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(EndedClients, ALoadDoesNotYetOutlastItsPrimary) {
   StartLoad(kOutsider);
   world_.RunFor(600ms);

@@ -59,6 +59,20 @@ TEST_F(Attending, ALateWriteInAPipelineIsLeftToItsPrimaryUnlessAResetHasCome) {
   EXPECT_FALSE(client_.CheckPresent());
 }
 
+TEST_F(Attending, SoIsTheTailOfABulkLoadWhoseEndComesAsReadingGoesOn) {
+  client_.OnAnswered();
+  client_.OnPause(true);
+  world_.RunFor(3s);
+  client_.OnPause(false);
+  client_.OnIdle(/*whole=*/true);
+  client_.OnInput(runtime_.Now(), /*first=*/true);
+  socket_.stopped_sending = true;
+  ASSERT_TRUE(client_.may_bring_reset());
+  world_.Run(client_.AwaitReset());
+  EXPECT_FALSE(client_.may_bring_reset());
+  EXPECT_TRUE(client_.CheckPresent());
+}
+
 TEST_F(Attending, ButNotOneThatWasSentAfterTheLastReply) {
   client_.OnAnswered();
   client_.OnIdle(/*whole=*/true);

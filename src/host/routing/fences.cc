@@ -34,7 +34,7 @@ KeepingFence::Verdict KeepingFence::Judge() {
   using enum Verdict;
   const bool had_ended = place_.look().ended;
   if (stayed_) return had_ended || ended() ? kDrop : kLog;
-  const bool takes = work_->needs_client;
+  const bool takes = work_->needs_client || (place_.used().removes && place_.used().tells_data);
   if (!had_ended && !takes && !place_.may_be_passed()) return kLog;
   const bool is_late = late() || arrival_.StoodStillSince();
   if (had_ended) {

@@ -42,24 +42,26 @@ void OutcomeFinder::Sent::OnCalledBack(WriteTag tag, bool clocks_heard,
   if (caller_ == nullptr) return;
   NoteStandstill(context, *caller_);
   if (again) {
-    if (caller_->ended()) reply.withdrawn.push_back(tag.request);
+    if (caller_->ended() && !taken_for_present_) reply.withdrawn.push_back(tag.request);
     return;
   }
   const bool judges = context.runtime.format() >= Format::kV7;  // The primary surely can.
-  if (ended_ && !judges && caller_->late()) std::ignore = caller_->Dismiss();
+  const bool late = ended_ && caller_->late();
+  const bool dated = !late || (clocks_heard && IsDated(context, *caller_));
+  // One that can't would refuse every bulk load. So it runs, unless its host has stood still.
+  if (!judges && !dated) std::ignore = caller_->Dismiss();
+  taken_for_present_ = !judges && late;
   // Newer writes pass a large one on its way, and an end that is behind unread input doesn't show.
   if (!caller_->CheckPresent() ||
       (!ended_ && caller_->backlogged() && now - left_ >= replication::kLease)) {
     withdrawn_ = true;
     reply.withdrawn.push_back(tag.request);
   } else if (ended_ && judges) {
-    const bool late = caller_->late();
-    const bool dated = !late || (clocks_heard && IsDated(context, *caller_));
     reply.ended.push_back({tag.request, late, dated,
                            std::max(waiting_since_ - caller_->waiting_since(), Duration::zero())});
   } else if (ended_ && caller_->blocking()) {
     OnClientsEnd();
-  } else if (ended_ && context.runtime.format() >= Format::kV6) {
+  } else if (ended_ && !late && context.runtime.format() >= Format::kV6) {
     reply.on_trust.push_back(tag.request);
   }
 }

@@ -66,6 +66,7 @@ class OutcomeFinder {
     WriteTag tag_;
     Uptime stand_by_until_{};
     bool ended_ = false;  // Its client, before the first call back was answered.
+    bool taken_for_present_ = false;
     bool withdrawn_ = false;
   };
 

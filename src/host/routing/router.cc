@@ -104,6 +104,13 @@ bool WasPassed(std::string_view obstacle) {
   return obstacle == kPassed || obstacle == kPassedUndeclared || obstacle == kPassedUnseen;
 }
 
+// A long pipeline's write can't be sent back, since no look would show its client's end. So nothing
+// may pass it, and a script may write any key.
+bool MustHoldEveryKey(const redis::Batch& batch, redis::Caller* caller) {
+  return batch.writes && caller != nullptr && (batch.operations > 1 || caller->backlogged()) &&
+         caller->late() && redis::HasScript(batch);
+}
+
 // If a write that was sent back counted again, it could be refused for its own first try.
 redis::Batch Counted(redis::Batch batch, bool counts) {
   if (!counts) batch.operations = 0;
@@ -535,10 +542,11 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     tenancy::Tab tab(way.share);
     // One whose client has ended holds its keys as a late one does, since it may turn out to be.
     const bool ended = batch.writes && caller != nullptr && caller->ended();
+    const auto hold = ended ? WriteOrder::Hold::kAtOnce : WriteOrder::Hold::kOnceLate;
     const Uptime since = WaitingSince(batch, caller, started);
     WriteOrder::Place place(write_order_, id, batch,
                             {caller != nullptr ? caller->id() : 0, since, since},
-                            ended ? WriteOrder::Hold::kAtOnce : WriteOrder::Hold::kOnceLate);
+                            MustHoldEveryKey(batch, caller) ? WriteOrder::Hold::kEveryKey : hold);
     LocalFence fence(replicas_, place, out, caller);
     if (ended) {
       // A late one is judged by this host's own order of events, which no standstill changes.
@@ -722,7 +730,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   Task<Result<Forwarded>> call = channel->Call(
       Forward{route.record.id, Counted(batch, which < Try::kSentBack), link->answered(), window,
               request, batch.writes ? since - last_pong : 0us,
-              batch.writes && caller != nullptr ? caller->id() : 0, which == Try::kHoldingEveryKey},
+              batch.writes && caller != nullptr ? caller->id() : 0,
+              which == Try::kHoldingEveryKey || MustHoldEveryKey(batch, caller)},
       kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
