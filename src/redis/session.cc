@@ -178,6 +178,11 @@ Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) 
   }
 }
 
+// Those replies may bring a reset by the time that its write is late.
+bool OwesEndedClient(const Session& session) {
+  return !session.out.view().empty() && session.pipe.attendance().ended();
+}
+
 // Of only so much that it holds up nobody.
 std::uint64_t Fingerprint(Args args, std::uint64_t seed) {
   for (const std::string_view word : args.first(std::min<std::size_t>(args.size(), 256))) {
@@ -301,13 +306,16 @@ Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
 }
 
 bool Session::MustWaitToSend(Load load) const {
-  return load.bulk() || (load.writes && pipe.attendance().may_bring_reset());
+  return load.bulk() ||
+         (load.writes && (OwesEndedClient(*this) || pipe.attendance().may_bring_reset()));
 }
 
 Task<> Session::AwaitSending(Load load) {
   if (load.writes && pipe.attendance().may_bring_reset()) {
     co_await pipe.AwaitReader(SIZE_MAX);
     co_await pipe.attendance().AwaitReset();
+  } else if (load.writes && OwesEndedClient(*this)) {
+    co_await pipe.AwaitReader(SIZE_MAX);
   }
   if (load.bulk()) co_await AwaitIntake(load.bytes);
 }

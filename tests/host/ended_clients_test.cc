@@ -60,6 +60,15 @@ TEST_F(EndedClients, ALoadRunsToItsEndBesideAWriterOfOtherKeys) {
   }
 }
 
+// Bug 31.174.
+TEST_F(EndedClients, SoItDoesBeforeAnUpgradeIsFinished) {
+  for (std::size_t host = 0; host < 4; ++host)
+    cluster_.machine(host).runtime().set_format(Format::kV6);
+  StartLoad(kOutsider);
+  world_.RunFor(7s);
+  EXPECT_EQ(other_.Do({"GET", "last"}), "loaded");
+}
+
 TEST_F(EndedClients, ButUndoesNoOthersWriteEvenOneThatChangedNothing) {
   using Command = std::vector<std::string>;
   const std::string clear = "if redis.call('GET', 'last') then redis.call('DEL', 'last') end";
@@ -131,17 +140,16 @@ TEST_F(EndedClients, TakeNothingByAReadAndATrim) {
 
 // Bug 31.177.
 TEST_F(EndedClients, ALongPipelineOfScriptsIsNotRefusedThoughAnUndeclaredKeyIsBusy) {
-  constexpr int kScripts = 10'000;
-  SetLatency(kOutsider, 10ms);
+  constexpr int kScripts = 5000;
+  SetLatency(kOutsider, 40ms);
   Tenant loader(cluster_, laptop_, kOutsider);
   ASSERT_EQ(loader.Do({"SET", "n", "0"}), "OK");
   for (int i = 0; i < kScripts; ++i)
-    loader.Send({"EVAL", "redis.call('INCR', 'n') return 1", "1", std::string(50, 'k')});
+    loader.Send({"EVAL", "redis.call('INCR', 'n') return 1", "1", std::string(900, 'k')});
+  for (int i = 0; i < 600; ++i, world_.RunFor(7ms))
+    ASSERT_FALSE(other_.Do({"INCR", "n"}).starts_with('-'));
   int refused = 0;
-  for (int i = 0; i < kScripts; ++i) {
-    if (i % 100 == 0) ASSERT_FALSE(other_.Do({"INCR", "n"}).starts_with('-'));
-    refused += loader.Receive() == "1" ? 0 : 1;
-  }
+  for (int i = 0; i < kScripts; ++i) refused += loader.Receive() == "1" ? 0 : 1;
   EXPECT_EQ(refused, 0);
 }
 

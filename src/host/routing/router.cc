@@ -105,10 +105,10 @@ bool WasPassed(std::string_view obstacle) {
 }
 
 // A long pipeline's write can't be sent back, since no look would show its client's end. So nothing
-// may pass it, and a script may write any key.
-bool MustHoldEveryKey(const redis::Batch& batch, redis::Caller* caller) {
+// may pass one that could be late as it is logged, and a script may write any key.
+bool MustHoldEveryKey(const redis::Batch& batch, redis::Caller* caller, Duration age) {
   return batch.writes && caller != nullptr && (batch.operations > 1 || caller->backlogged()) &&
-         caller->late() && redis::HasScript(batch);
+         age >= redis::kHeldUp / 2 && redis::HasScript(batch);
 }
 
 // If a write that was sent back counted again, it could be refused for its own first try.
@@ -117,8 +117,9 @@ redis::Batch Counted(redis::Batch batch, bool counts) {
   return batch;
 }
 
-Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller) {
-  if (obstacle == kClientEnded) return caller.Dismiss();
+Result<> CheckMaySendAgain(std::string_view obstacle, redis::Caller& caller, Format format) {
+  // Until then a primary can't tell a client's own writes from others'.
+  if (obstacle == kClientEnded && format >= Format::kV7) return caller.Dismiss();
   // An end that is behind unread input would not show.
   if (WasPassed(obstacle) && caller.backlogged() && !caller.ended())
     return Fail(ErrorKind::kUnavailable, "{}", obstacle);
@@ -546,7 +547,9 @@ Task<Router::Attempt> Router::RunHere(const Way& way, const redis::Batch& batch,
     const Uptime since = WaitingSince(batch, caller, started);
     WriteOrder::Place place(write_order_, id, batch,
                             {caller != nullptr ? caller->id() : 0, since, since},
-                            MustHoldEveryKey(batch, caller) ? WriteOrder::Hold::kEveryKey : hold);
+                            MustHoldEveryKey(batch, caller, context_.runtime.Now() - since)
+                                ? WriteOrder::Hold::kEveryKey
+                                : hold);
     LocalFence fence(replicas_, place, out, caller);
     if (ended) {
       // A late one is judged by this host's own order of events, which no standstill changes.
@@ -731,7 +734,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
       Forward{route.record.id, Counted(batch, which < Try::kSentBack), link->answered(), window,
               request, batch.writes ? since - last_pong : 0us,
               batch.writes && caller != nullptr ? caller->id() : 0,
-              which == Try::kHoldingEveryKey || MustHoldEveryKey(batch, caller)},
+              which == Try::kHoldingEveryKey || MustHoldEveryKey(batch, caller, sent - since)},
       kForwardLimit);
   // A link that falls silent winds down. If only the way was held up, the reply may yet come.
   std::optional<Uptime> fenced;
@@ -780,7 +783,7 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
   if (!reply) co_return Failure(std::move(reply.error()));
   if (reply->redirect && write && write->withdrawn()) co_return Stalled(host);
   if (reply->redirect && caller != nullptr)
-    NEAP_CO_TRY(CheckMaySendAgain(reply->redirect->obstacle, *caller));
+    NEAP_CO_TRY(CheckMaySendAgain(reply->redirect->obstacle, *caller, runtime.format()));
   out.append(reply->result.view());
   redirect = std::move(reply->redirect);
   co_return {};
