@@ -497,6 +497,27 @@ TEST_F(Folders, OneThatStallsGetsItsListOfThoseThatWereLeftAfterwards) {
   ExpectNothingLost();
 }
 
+// One call sticks while later ones would go through, so it would take effect after the next try.
+TEST_F(Folders, ThatListIsNotWrittenAgainWhileTheLastTryIsStillUnderWay) {
+  const std::string list = "folders-left";
+  cluster.machine(0).Kill();
+  disk(0).Restore({});
+  disk(1).Restore({});
+  cluster.Start(0, cluster.OptionsOf(0), {0, 1});
+  const auto has_draft = [&] { return std::ranges::count(disk(1).Paths(), list + ".part") > 0; };
+  ASSERT_TRUE(world.RunUntil(has_draft, 15s));
+  disk(1).Stall(8s);
+  world.RunFor(1s);
+  disk(1).Stall(0s);
+  world.RunFor(6s);
+  ASSERT_GT(disk(1).OldestCalls().prompt, 6s);
+  EXPECT_THAT(disk(1).Paths(), Not(Contains(list)));
+  world.RunFor(1min);
+  ASSERT_THAT(disk(1).Paths(), Contains(list));
+  EXPECT_FALSE(has_draft());
+  EXPECT_EQ(disk(1).Contents(list), disk(0).Contents(list));
+}
+
 TEST_F(Folders, ThoseThatStickAfterTheirLabelsHoldUpTheOtherForAMinuteInAll) {
   Restart({0, 1, 2});
   cluster.machine(0).Kill();

@@ -22,6 +22,7 @@ constexpr std::size_t kUpdatesAtOnce = 32;
 constexpr Duration kDiskLimit = 2s;
 // Only an operator can take back what follows from a list that could not be read.
 constexpr Duration kRecallLimit = 30s;
+constexpr Duration kLookAgain = 100ms;
 constexpr std::size_t kMostListBytes = 4 * kKiB;
 
 FolderHistory LeftOf(FolderHistory history) {
@@ -29,7 +30,18 @@ FolderHistory LeftOf(FolderHistory history) {
   return {std::move(history.folders)};
 }
 
-Task<Result<>> Write(io::Disk& disk, FolderHistory left) {
+Task<> AwaitEarlierCalls(io::Runtime& runtime, io::Disk& disk) {
+  for (const Uptime began = runtime.Now();; co_await io::Sleep(runtime, kLookAgain)) {
+    const Duration waited = runtime.Now() - began;
+    const io::Disk::Oldest oldest = disk.OldestCalls();
+    if (std::max(oldest.prompt, oldest.bulk) <= waited) co_return;
+  }
+}
+
+Task<Result<>> Write(io::Runtime& runtime, io::Disk& disk, FolderHistory left) {
+  // A call of a try that was given up still takes effect. It could empty this try's draft just
+  // before the rename.
+  co_await AwaitEarlierCalls(runtime, disk);
   if (!left.folders.empty()) {
     co_return co_await files::ReplaceFile(disk, kFoldersLeftPath,
                                           Bytes(catalog::layout::ToValue(left)), io::Lane::kBulk);
@@ -92,7 +104,7 @@ Task<FolderHistory> FolderHistorian::Recall() const {
 Task<> FolderHistorian::Store() {
   for (const Volume* volume : std::exchange(unstored_, {})) {
     if (!co_await io::WithTimeout(context_.runtime, kDiskLimit,
-                                  Write(volume->disk, LeftOf(noted_))))
+                                  Write(context_.runtime, volume->disk, LeftOf(noted_))))
       unstored_.push_back(volume);
   }
 }
