@@ -31,11 +31,13 @@ class LateWrites : public testing::Test {
   Task<> RenewSlowly() {
     const auto renew = [this](engine::Transaction& transaction) -> Task<Result<>> {
       NEAP_CO_LET(const auto session, co_await transaction.Get(0, "session"));
+      renewal.emplace_back(session ? "found" : "missed");
       co_await io::Sleep(cluster.machine(0).runtime(), 100ms);
       if (session) transaction.Put(0, "session", "v", std::nullopt);
       co_return {};
     };
     EXPECT_TRUE(co_await cluster.replica(0).primary()->Serve({.writes = true}, renew));
+    renewal.emplace_back("ended");
   }
 
   // In a transaction whose last step waits half a second, for a blocked client whose host is
@@ -88,6 +90,7 @@ class LateWrites : public testing::Test {
   sim::Machine& laptop = world.AddMachine("laptop");
   Tenant client{cluster, laptop, 0};
   int slow_runs = 0;
+  std::vector<std::string> renewal;  // What each of its runs read, and then its end.
   Scope reading;
 };
 
@@ -351,14 +354,22 @@ TEST_F(LateWrites, AnExpiryThatAClientKnowsStaysAsItIs) {
 
 // The renewal begins before the expiry. The listing begins after it, and waits behind the renewal.
 TEST_F(LateWrites, AListingDoesNotShowAKeyAsExpiredThatIsThenRenewed) {
+  // A flush is logged too, so the renewal would be run again after one, and find the key expired.
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  world.RunFor(Cluster::kPurgeBound);
   const std::vector<Command> listings{{"RANGE", "s", "t"}, {"KEYS", "sess*"}, {"SCAN", "0"}};
   for (const Command& listing : listings) {
+    renewal.clear();
     ASSERT_EQ(client.Do({"SET", "session", "v", "PX", "1300"}), "OK");
+    const Duration expired = world.elapsed() + 1300ms;
     HoldWritersOff();
     reading.Spawn(RenewSlowly());
     world.RunFor(500ms);
+    ASSERT_GT(world.elapsed(), expired);
+    ASSERT_THAT(renewal, testing::ElementsAre("found"));
     EXPECT_THAT(client.Do(listing), testing::HasSubstr("session"));
     EXPECT_EQ(client.Do({"GET", "session"}), "v");
+    ASSERT_THAT(renewal, testing::ElementsAre("found", "ended"));
   }
 }
 
