@@ -300,6 +300,22 @@ TEST(LoggedResults, ArePurgedWithTheirEntries) {
   EXPECT_THAT(cluster.Search("precious"), testing::IsEmpty());
 }
 
+// Bug 31.220.
+TEST(LoggedResults, TakeNoRoomOnADiskThatIsShort) {
+  Failover story(3);
+  Cluster& cluster = story.cluster;
+  ASSERT_EQ(story.client.Do({"RPUSH", "due", std::string(50'000, 'j')}), "1");
+  sim::Disk& disk = cluster.machine(1).disk();
+  disk.conditions().capacity_bytes = disk.UsedBytes() + (disk.UsedBytes() / 100);
+  ASSERT_TRUE(cluster.world().RunUntil(
+      [&] { return cluster.replica(0).primary()->ShortOfSpace().has_value(); }));
+  const replication::History& history = cluster.replica(0).store().history();
+  const LogIndex before = history.last().index;
+  ASSERT_EQ(story.client.Do({"LPOP", "due"}).size(), 50'000);
+  for (LogIndex index = before + 1; index <= history.last().index; ++index)
+    EXPECT_TRUE(history.at(index).result.empty());
+}
+
 TEST(LoggedResults, DoNotYetOutlastARestartThatFollowsAFlush) {
   UntoldPop story(24h);
   story.Flush();

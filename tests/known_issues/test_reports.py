@@ -1,7 +1,10 @@
 """Reports and replies that are wrong."""
 
+import binascii
 import contextlib
 import glob
+import hashlib
+import itertools
 import json
 import os
 import re
@@ -11,11 +14,50 @@ import tempfile
 import time
 import urllib.request
 
-from cluster import Cluster, binary, files, free_ports, neap
+import resp
+from cluster import Cluster, PASSWORD, binary, files, free_ports, neap
 from open_bugs import CONTROL, open_bug
 from rig import Rig, given, said, within
 
 SMALL = dict(interval="20m", memory="64MiB", cache="64MiB")
+
+
+def rewind_until_its_swap(c, db, moment, victims):
+    """Kills `victims` just before the deciding swap. It reads the log of this cluster's own
+    etcd, only to time that."""
+    wal = os.open(
+        sorted(glob.glob(c.folder("etcd-0") + "/**/*.wal", recursive=True))[-1], os.O_RDONLY
+    )
+    at, id = (len(os.pread(wal, 8 << 20, 0).rstrip(b"\x00")), c.show(db)["id"].encode())
+    last = b"rewind-" + id
+    command = c.start("db", "rewind", db, "--to", moment, "--yes")
+    for word in (b"rewind-" + id, b"neap/db/" + id, last):
+        while word not in (new := os.pread(wal, 32768, at)) and command.poll() is None:
+            at += max(0, len(new.rstrip(b"\x00")) - 64)
+            time.sleep(0.0002)
+        at += len(new.rstrip(b"\x00"))
+    c.pause(*victims)
+    c.kill(*victims)
+    time.sleep(4)
+    command.kill()
+    command.communicate()
+    return "rewind-" + id.decode()
+
+
+def key_in(partition, prefix="k"):
+    """A key of that entry of `db show`."""
+    return next(
+        (
+            key
+            for key in (f"{prefix}{n}" for n in itertools.count())
+            if any(
+                (
+                    first <= binascii.crc_hqx(key.encode(), 0) % 16384 <= last
+                    for first, last in partition["slots"]
+                )
+            )
+        )
+    )
 
 
 @open_bug("30.155")
@@ -280,3 +322,164 @@ def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
         assert (
             ttl == -1 and b"keys=1,expires=0," in info
         ), f"TTL gives {ttl}, and INFO {info.split()[-1].decode()}"
+
+
+@open_bug("31.210", every_time=False)
+def test_evalsha_says_noscript_after_a_flush_beside_a_partition_at_its_quota():
+    with Cluster(hosts=3, workers=1, interval="20m") as c:
+        c.create("big", flags=["--partitions", 4, "--max-bytes", "16MiB"])
+        keys = [
+            next(
+                (
+                    k
+                    for k in map("k{}".format, itertools.count())
+                    if any(
+                        (a <= binascii.crc_hqx(k.encode(), 0) % 16384 <= b for a, b in p["slots"])
+                    )
+                )
+            )
+            for p in c.show("big")["partitions"]
+        ]
+        with c.connect("big", timeout=30) as client:
+            for n in range(0 if CONTROL else 5000):
+                if client.pipeline([("SET", "{%s}%d" % (keys[2], n), os.urandom(20000))]) != ["OK"]:
+                    break
+            assert client.call("SCRIPT", "FLUSH") == "OK", "no flush"
+            c.neap("db", "set", "big", "--max-bytes", "1GiB")
+            time.sleep(3 + float(os.environ.get("LATER", 0)))
+            text = "return 7"
+            sha = hashlib.sha1(text.encode()).hexdigest()
+            client.call("EVAL", text, 1, keys[2])
+            exists, *got = client.pipeline(
+                [("SCRIPT", "EXISTS", sha), *(("EVALSHA", sha, 1, key) for key in keys)]
+            )
+            assert got == [7] * 4, (
+                f"SCRIPT EXISTS says {exists}, and EVALSHA in the four partitions"
+                f" {[str(g)[:8] for g in got]}"
+            )
+    return "holds"
+
+
+@open_bug("31.222", every_time=False)
+def test_a_dropped_database_comes_back_as_a_rewinds_copy_after_two_lost_catalogs():
+    for _ in range(5):
+        with Rig(interval="20m", hosts=6, workers=1) as c:
+            c.neap(
+                "archive",
+                "set",
+                "--to",
+                c.scratch + "/store",
+                "--key-file",
+                c.scratch + "/key",
+                "--every",
+                "1s",
+            )
+            c.create("acme")
+            c.fill("acme", 20)
+            time.sleep(2.5)
+            moment, old = (f"{time.time():.6f}", c.show("acme")["replicas"])
+            rest = [host for host in c.names("host") if host not in old]
+            time.sleep(0.5)
+            copy = rewind_until_its_swap(c, "acme", moment, old)
+            listed = c.neap("db", "list").stdout
+            if (
+                re.search("^acme ", listed, re.M)
+                or copy not in listed
+                or set(c.show(copy)["replicas"]) & set(old)
+            ):
+                print("the fault missed the swap; again", flush=True)
+                continue
+            c.kill(*rest)
+            c.lose_catalog()
+            for host in old:
+                c.serve(host)
+            time.sleep(2)
+            print(c.rebuild())
+            if not within(10, lambda: c.attempt("acme", "DBSIZE", host=old[0]) == 20):
+                print("the original had heard of the swap; again", flush=True)
+                continue
+            later = c.fill("acme", 100, prefix="later", host=old[0])
+            c.neap("db", "set", "acme", "--password", "the-new-password")
+            time.sleep(3)
+            after = f"{time.time():.6f}"
+            time.sleep(2)
+            c.neap("db", "drop", "acme", "--yes", "--timeout", "20s")
+            if not os.environ.get("CONTROL"):
+                c.lose_catalog()
+            for host in rest:
+                c.serve(host)
+            time.sleep(2)
+            print(c.rebuild())
+            time.sleep(6)
+            print(c.neap("db", "list").stdout)
+            size = c.attempt("acme", "DBSIZE", host=old[0])
+            if not isinstance(size, int):
+                return "holds"
+            restored = c.neap(
+                "db",
+                "restore",
+                "past",
+                "--from-archive",
+                "acme",
+                "--at",
+                after,
+                "--timeout",
+                "10s",
+                check=False,
+            )
+            print(said(restored))
+            assert False, (
+                "a dropped database serves again, to its replaced password, with"
+                f" {c.kept('acme', later)} of 100 confirmed writes. A restore to after them exits"
+                f" {restored.returncode}, with {c.kept('past', later, 3)}"
+            )
+    given(False, "the fault never met the swap")
+
+
+@open_bug("30.27")
+def test_after_a_move_a_cluster_client_hears_each_sharded_message_twice():
+    """This client does what ioredis 6.2 does with `shardedSubscribers: true`, which
+    docs/partitions.md recommends. It sends SSUBSCRIBE to the shard that has the channel's slot,
+    and again to the new one when the map changes. Redis Cluster ends the old subscription, with
+    a `sunsubscribe`. A message is heard once. After a move it hears every message twice, for as
+    long as it stays connected. The real ioredis does too. It and node-redis send SUNSUBSCRIBE
+    to the new shard only, and so go on hearing. CONTROL=1 moves nothing.
+
+    Cause: Subscribe, in redis/subscription_commands.cc, treats a cluster client as any other.
+    Nothing ends its subscription when the slot leaves this host, though CLUSTER SLOTS has it
+    subscribe elsewhere."""
+    with Cluster(hosts=3, workers=1, interval="20m") as c:
+        c.create("big", flags=["--partitions", 4])
+        partitions = c.show("big")["partitions"]
+        for number, partition in enumerate(partitions):
+            c.neap("db", "move", partition["name"], "--to", f"host-{number % 2}")
+        channel = key_in(partitions[2], "news")
+        slot, subscribers = (binascii.crc_hqx(channel.encode(), 0) % 16384, {})
+
+        def follow_the_map():
+            entry = next(
+                (
+                    each
+                    for each in c.ask("big/cluster", [("CLUSTER", "SLOTS")])[0]
+                    if each[0] <= slot <= each[1]
+                )
+            )
+            if (address := "%s:%d" % (entry[2][0].decode(), entry[2][1])) not in subscribers:
+                subscribers[address] = resp.Client(address, "big/cluster", PASSWORD, timeout=1)
+                subscribers[address].call("SSUBSCRIBE", channel)
+
+        follow_the_map()
+        if not CONTROL:
+            c.neap("db", "move", partitions[2]["name"], "--to", "host-1")
+        time.sleep(5)
+        follow_the_map()
+        given(CONTROL or len(subscribers) == 2, "the map did not change")
+        c.ask("big", [("SPUBLISH", channel, n) for n in range(20)])
+        heard = 0
+        for subscriber in subscribers.values():
+            with contextlib.suppress(OSError):
+                while True:
+                    heard += subscriber.read()[0] == b"smessage"
+        assert (
+            heard == 20
+        ), f"20 messages were published 5 s after the move, and the client heard {heard}"

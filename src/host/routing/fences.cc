@@ -23,8 +23,11 @@ void KeepingFence::OnLogging() {
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
     result.reply = Bytes(result_.substr(start_));
   }
-  // A purge may count on the log to gain nothing that has expired.
-  const bool lasting = precious && !result.reply.empty() && !place_.used().expired &&
+  // A purge may count on the log to gain nothing that has expired. And a full disk takes pops only
+  // since they are small.
+  const replication::Primary* const primary = replicas_.PrimaryOf(place_.db());
+  const bool has_room = primary != nullptr && !primary->ShortOfSpace();
+  const bool lasting = precious && has_room && !result.reply.empty() && !place_.used().expired &&
                        replicas_.context().runtime.format() >= Format::kV7;
   store.results().Expect(std::move(result), lasting);
 }
