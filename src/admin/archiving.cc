@@ -169,15 +169,21 @@ bool MayShareData(const Database& one, const Database& other) {
          std::ranges::count(other.templates, seed) > 0;
 }
 
-Task<Result<>> CheckErased(Cluster& cluster, DbId id, Instant before) {
+// `asked` is when it last asked for a mark, or began.
+Task<Result<>> CheckErased(Cluster& cluster, DbId id, Instant before, Uptime& asked) {
   NEAP_CO_LET(const Archive archive, RequireArchive(cluster.directory().settings()));
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(id));
   Holdings holdings = co_await AskArchive(cluster, archive, {1, record}, Evidence::kListing);
   const Holding& holding = holdings[id];
   if (holding.purged_through >= before && (!record.dropped || holding.empty())) co_return {};
-  // Its old snapshots stay until there is a later mark.
-  if (record.partition && !record.dropped)
+  // Its old snapshots stay until there is a later mark. While it has only one, a mark frees nothing
+  // and is asked for seldom: in case its primary, which must sweep too, has not heard of the last.
+  constexpr Duration kReminderPause = 5s;
+  if (record.partition && !record.dropped &&
+      (holding.snapshots > 1 || cluster.runtime().Now() - asked >= kReminderPause)) {
+    asked = cluster.runtime().Now();
     std::ignore = co_await ArchivePresent(cluster, WholeId(record));
+  }
   co_return NotYet("{} has yet to be erased from the archive: {}", record.name,
                    holding.trouble.empty()
                        ? fmt::format("a new snapshot must first be uploaded, and it has {} objects",
@@ -318,7 +324,8 @@ Task<Result<>> EraseFromArchive(Cluster& cluster, DbId id, Instant before) {
     record.archiving.erase_before = std::max(record.archiving.erase_before, before);
     return {};
   }));
-  co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id, before); });
+  Uptime asked = cluster.runtime().Now();
+  co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id, before, asked); });
 }
 
 Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name) {

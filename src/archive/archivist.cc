@@ -24,6 +24,11 @@ constexpr Duration kHoldPause = 500us;
 constexpr Duration kFollowersKeep = 1min;
 constexpr Duration kRewindPause = 3s;
 
+bool IsErasing(const Writer& writer) {
+  const Instant before = writer.record().archiving.erase_before;
+  return before > Instant{} && writer.Report().purged_through < before;
+}
+
 }  // namespace
 
 Archivist::Archivist(replication::Replicas& replicas, Hooks hooks)
@@ -100,6 +105,9 @@ Task<> Archivist::Run() {
     const Result<Vault> vault = Open(*settings_);
     trouble_ = vault ? "" : vault.error().message;
     vault ? Review(*vault) : writers_.clear();
+    // An erasure has several steps, each of which waits for a tick, and a command waits for all.
+    if (std::ranges::any_of(writers_, [](const auto& entry) { return IsErasing(entry.second); }))
+      tick = kShortestTick;
   }
 }
 
