@@ -181,6 +181,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Checks of purges, etcd and blocked clients](third-checks-of-0.5.md), [the last checks](last-checks-of-0.5.md) | The same for those fixes, and the pages that contradicted each other | Two lost writes that earlier fixes had caused |
 | [Checks of the roots: crowds](checks-of-the-roots-crowds.md), [the audit](checks-of-the-roots-audit.md) | New readers try each rule of 0.6, with thousands of clients, slow links and old disks | Losses in the new rules, before they were merged |
 | [Checks of the merged work](checks-of-the-merged-work.md) | Aim where the archive, rewinds and splits meet purges, salvage and rebuilds | A loss, two false claims and a wrong restore, all mended |
+| [The first checks of 0.7](first-checks-of-0.7.md) | New readers try each fix of a loss on real processes | Five fixes had made new losses. It lists what is untried, and the leads |
 | [Tests changed for 0.6](tests-changed-for-0.6.md) | A second reader sees each test that is replaced or removed | 12 overwritten tests came back, and lost scenes and assertions with them |
 | [Four bugs that were said to have no fix](limits-with-no-fix.md) | Read each argument as one who doubts it | Three stand. That for 12.120 falls |
 | [A quick CI](quick-ci.md) | Share builds, and move the long checks to a soak | The page has every run |

@@ -84,7 +84,6 @@ def test_the_writers_of_a_second_killed_rewind_wait_for_too_long():
         at = "%.3f" % time.time()
         time.sleep(0.5)
         s.delay, waits, killed = (0.25, {}, {})
-        threading.Barrier(1 if CONTROL else 2)
 
         def cut(db):
             command = start(
