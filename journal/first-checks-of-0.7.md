@@ -19,14 +19,14 @@ Nearly every fix had made a new bug, and five of them new losses. So **no fix of
 | --- | --- | --- | --- |
 | the archive is read back | 31.160 to 31.167; then 31.230 to 31.233 | 31.161, 31.233 | 31.230 to 31.233 |
 | what a rewind replaced | 31.150 to 31.154; then 31.222 | | 31.152, 31.154, 31.222 |
-| late writes, and pops' results | 31.170 to 31.177; 31.220, 31.223 | 31.175, 31.176 | 31.173, 31.223 |
+| late writes, and pops' results | 31.170 to 31.177; 31.220, 31.221, 31.223 | 31.175, 31.176 | 31.173, 31.223 |
 | etcd's start rule | 31.130 to 31.134 | 31.130 | 31.133, which is 31.90 |
 | messages and lines through splits | nothing | | |
-| imports, usage and patches | 31.140 to 31.147 | 31.140 | 31.147 |
+| imports, usage and patches | 31.140 to 31.147; then 31.224 | 31.140 | 31.147 |
 | splits beside a rebuild | 31.190 to 31.195 | 31.193 to 31.195 | 31.191 |
 | cluster clients, scripts and logins | 31.210 to 31.214 | | 31.210, 31.211. The fix of 30.27 was undone |
 
-**Nobody else has yet tried** the fixes of 31.170 to 31.177, 31.190 to 31.195, 31.220, 31.2, 31.3, 30.80, 30.177, or the second fix of 29.193.
+**Nobody else has yet tried** the fixes of 31.170 to 31.177, 31.190 to 31.195, 31.220, 31.221, 31.224, 31.2, 31.3, 30.80, 30.177, or the second fix of 29.193.
 Neap now writes a record into etcd's log, and only etcd 3.4.23 has been run with that.
 
 ## Tests that were changed
@@ -39,6 +39,7 @@ Neap now writes a record into etcd's log, and only etcd 3.4.23 has been run with
 | `etcd_start_rule_test.cc` | Its model now has changes of members. | stricter on safety, but **it allows some hangs** (31.90), where it allowed none |
 | 26.94's expected failure | It became an end-to-end test. | slightly weaker: it reads the catalog, and does not change it |
 | `attendance_test.cc` | Four tests of trust in replies went with that trust. | looser at first. Two tests of half-closed clients were then added, and not read again |
+| `paused_writes_test.cc` | Its new stories leave out a pause of the primary with stopped clocks, for a client that waits under 505 ms. One story of 2,800 had failed so. | **wider than its reason,** which covers only a pause at the moment of logging. The older stories are unchanged |
 | the simulation's watch of the bucket | It is off in the 30% of trials with an archive that damage objects. | a loss of coverage |
 | `KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard` | A rebuild no longer guesses that a rewind was decided. | not read |
 
@@ -50,6 +51,7 @@ That took 5 s or more in 240 of 2,000 simulated runs, in 0.6 too. Hosts now look
 
 - One `db import --finish` from Redis 6 had not returned after 60 s, just after a pause with stopped clocks. 23 more runs did not show it.
 - A blocked client whose host pauses for over 0.5 s gets a null if its push is then deleted. With one host paused, a later `LPOP` has passed clients that were blocked on others.
+- `XREADGROUP NOACK` is not counted as a pop.
 - After the only clock is set back, keys that were due within about 3 s still expire.
 - At a quota, one refused message makes every publishing pop of its partition wait 3 s.
 - A damaged label stopped all archiving, and `--emptied` was refused. Damaged usage makes a site's restore exit 1.

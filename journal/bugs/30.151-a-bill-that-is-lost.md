@@ -32,3 +32,5 @@ In none could the command tell that a sheet was missing.
 | 31.146 | `host remove` did not wait for a host of 0.6, so an upgrade by swapping hosts lost half of a bill. | The command copies such a host's sheets itself. | `Usage.IsCopiedFromAHostThatCannotHandItOver` |
 | 31.144 | With all three keepers lost, a former keeper's old version passed the check. | The catalog is told of the first version after a change of keepers. | `AFormerKeepersOldVersionDoesNotPassForTheWhole` |
 | 31.145 | Nothing read a finished sheet, so flipped bits piled up. Then even `--accept-loss` failed. | Each comparison reads eight sheets, and that flag covers damage. | `ADamagedCopyIsMendedThoughNobodyAsksForTheBill` |
+
+The fix of 31.144 first waited for a version after the one at which it noticed the change, which never came if the host only forwarded (31.224). It now lists that one too. Only a script on real processes shows that.

@@ -316,6 +316,27 @@ TEST(LoggedResults, TakeNoRoomOnADiskThatIsShort) {
     EXPECT_TRUE(history.at(index).result.empty());
 }
 
+// Bug 31.221.
+TEST(LoggedResults, DoNotPileUpBesideSmallWrites) {
+  Failover story(3);
+  Cluster& cluster = story.cluster;
+  for (const std::size_t host : {0, 1, 2}) {
+    Options options = cluster.OptionsOf(host);
+    options.memory_bytes = 256 * kMiB;
+    cluster.machine(host).Kill();
+    cluster.Start(host, options);
+  }
+  ASSERT_TRUE(cluster.Settle());
+  cluster.Change([](catalog::Database& record) { record.settings.interval = 24h; });
+  ASSERT_EQ(story.client.Do({"SET", "page", std::string(100'000, 'p')}), "OK");
+  cluster.world().RunFor(Cluster::kPurgeBound);
+  const std::string script = "redis.call('INCR', 'hits') return redis.call('GET', 'page')";
+  for (int call = 0; call < 100; ++call) {
+    ASSERT_EQ(story.client.Do({"EVAL", script, "2", "hits", "page"}).size(), 100'000);
+    ASSERT_LT(cluster.replica(0).store().history().memory_bytes(), 2 * kMiB);
+  }
+}
+
 TEST(LoggedResults, DoNotYetOutlastARestartThatFollowsAFlush) {
   UntoldPop story(24h);
   story.Flush();

@@ -173,15 +173,19 @@ Task<Result<>> SheetCopies::Index(const SheetRing& ring, const std::set<SheetId>
     if (const auto found = indexed_.find(id.Unversioned()); found != indexed_.end()) {
       Indexed& last = found->second;
       if (std::exchange(last.keepers, keepers) != keepers) last.stale_through = id.version;
-      const bool old = last.version < id.version && runtime_.Now() - last.when >= kIndexPause;
-      if (!old && id.version <= last.stale_through.value_or(UINT64_MAX)) continue;
+      const bool due = last.stale_through || runtime_.Now() - last.when >= kIndexPause;
+      if (!due || id.version <= last.version) continue;
     }
     by_author[id.author].push_back(id);
   }
   for (const auto& [author, ids] : by_author) {
     NEAP_CO_TRY(co_await AddToSheetIndex(context_.catalog.consensus(), ids));
-    for (const SheetId id : ids)
-      indexed_[id.Unversioned()] = {id.version, runtime_.Now(), ring.KeepersOf(author)};
+    for (const SheetId id : ids) {
+      Indexed& last = indexed_[id.Unversioned()];
+      const bool may_be_stale = last.stale_through >= id.version;
+      last = {id.version, runtime_.Now(), ring.KeepersOf(author),
+              may_be_stale ? last.stale_through : std::nullopt};
+    }
   }
   co_return {};
 }

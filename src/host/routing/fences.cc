@@ -3,6 +3,18 @@
 #include "base/rare.h"
 
 namespace neap::host {
+namespace {
+
+// A full disk takes pops only since they are small. And flushes and the throttle go by the writes
+// alone, so results must not come to much more than those.
+bool HasRoomForResult(replication::Primary& primary, const replication::Store& store) {
+  constexpr std::size_t kSpareBytes = kMiB;
+  const engine::Engine* const engine = primary.engine();
+  return engine != nullptr && !primary.ShortOfSpace() &&
+         store.history().memory_bytes() <= (3 * engine->memory_bytes()) + kSpareBytes;
+}
+
+}  // namespace
 
 Task<Result<>> KeepingFence::Watch(Task<Result<>> run, const engine::Transaction& transaction) {
   Result<> ran = co_await std::move(run);
@@ -23,10 +35,9 @@ void KeepingFence::OnLogging() {
   if (result_.size() - start_ <= replication::KeptResults::kMostReplyBytes) {
     result.reply = Bytes(result_.substr(start_));
   }
-  // A purge may count on the log to gain nothing that has expired. And a full disk takes pops only
-  // since they are small.
-  const replication::Primary* const primary = replicas_.PrimaryOf(place_.db());
-  const bool has_room = primary != nullptr && !primary->ShortOfSpace();
+  replication::Primary* const primary = replicas_.PrimaryOf(place_.db());
+  const bool has_room = primary != nullptr && HasRoomForResult(*primary, store);
+  // A purge may count on the log to gain nothing that has expired.
   const bool lasting = precious && has_room && !result.reply.empty() && !place_.used().expired &&
                        replicas_.context().runtime.format() >= Format::kV7;
   store.results().Expect(std::move(result), lasting);
