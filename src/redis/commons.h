@@ -16,7 +16,6 @@
 #include "redis/pubsub/listener.h"
 #include "redis/sent_scripts.h"
 #include "redis/server.h"
-#include "redis/shard_channels.h"
 #include "redis/statistics.h"
 #include "tenancy/backlog.h"
 #include "tenancy/shares.h"
@@ -45,7 +44,6 @@ struct Presence {
   std::map<std::pair<std::size_t, ConnectionId>, Session*> laggards;
   std::map<ConnectionId, Subscriber> subscribers;
   Scope primary_watch;  // Runs while there are subscribers.
-  ShardChannels shard_channels;
 };
 
 struct Commons {

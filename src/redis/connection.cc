@@ -2,7 +2,6 @@
 
 #include "base/rare.h"
 #include "redis/limits.h"
-#include "redis/session_commands.h"
 
 namespace neap::redis {
 namespace {
@@ -231,7 +230,6 @@ Task<> Connection::AwaitInput() {
     if (!co_await MakeRoomForRequest()) co_return;
   }
   for (;;) {
-    while (session_.subscriptions.departures.due()) co_await EndDepartedSubscriptions(session_);
     Flush();
     if (stream_->unsent_bytes() > max_unsent_bytes()) co_await AwaitReader(max_unsent_bytes());
     if (parser_.fed_bytes() > 0 || abandoned_) co_return;

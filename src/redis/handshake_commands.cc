@@ -98,7 +98,6 @@ Task<bool> LogIn(Session& session, std::string_view user, std::string_view passw
   }
   session.tenant = std::move(*tenant);
   session.cluster_client = parsed.cluster;
-  session.seat.presence().shard_channels.Update(session);
   session.slots_at_login = parsed.cluster ? SlotsLedHere(*session.tenant) : SlotSet();
   if (parsed.family) session.profile.family = static_cast<FamilyIndex>(*parsed.family);
   co_return true;

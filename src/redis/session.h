@@ -66,7 +66,6 @@ struct Subscriptions {
   std::set<pubsub::Topic> topics;
   std::size_t sharded = 0;
   std::size_t size_bytes = 0;
-  Departures departures;
   // Those that match a channel on which a sentinel announces, with that channel.
   std::multimap<pubsub::Topic, std::string_view> announced;
   std::shared_ptr<pubsub::Member> member;  // Of its host's listener.

@@ -67,7 +67,5 @@ Task<std::optional<std::uint64_t>> CountKeys(Session& session, FamilyIndex famil
 // the connection is closing. UnsubscribeFromAll must follow.
 Task<bool> FinishListening(Session& session);
 void UnsubscribeFromAll(Session& session);
-// Ends those whose slots have gone to another host, and tells the client. See shard_channels.h.
-Task<> EndDepartedSubscriptions(Session& session);
 
 }  // namespace neap::redis

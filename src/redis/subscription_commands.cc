@@ -89,8 +89,6 @@ void Deliver(Session& session, const Topic& topic, std::string_view channel,
     session.quitting = true;
     return session.wake.NotifyAll();
   }
-  if (topic.sharded && session.seat.presence().shard_channels.Withholds(session, topic.name))
-    return;
   const std::size_t unread =
       session.unread_bytes() + topic.name.size() + channel.size() + text.size();
   if (unread > kMaxMessageBytes || !MakeRoom(session, unread)) {
@@ -117,7 +115,6 @@ void DeliverNews(Session& session, std::string_view channel, std::string_view te
 // Tells the tenant's presence whether this session listens. The primary is polled only if one does.
 void UpdatePresence(Session& session) {
   Presence& presence = session.seat.presence();
-  presence.shard_channels.Update(session);
   if (session.subscriptions.announced.empty()) {
     presence.subscribers.erase(session.seat.id());
   } else {
@@ -204,7 +201,6 @@ void Remove(Session& session, const Topic& topic) {
   if (!subscriptions.topics.contains(topic)) return;
   subscriptions.size_bytes -= BytesOf(topic.name);
   if (topic.sharded) --subscriptions.sharded;
-  if (topic.sharded) subscriptions.departures.Forget(topic.name);
   subscriptions.announced.erase(topic);
   subscriptions.topics.erase(topic);
 }
@@ -282,7 +278,6 @@ Task<> Subscribe(Session& session, Args args) {
   const Args names = args.subspan(1);
   if (const Result<> room = CheckRoom(session, names, Patterns); !room)
     co_return session.reply().Error(room.error().message);
-  if (Sharded && co_await RedirectSubscriber(session, names.front())) co_return;
   std::vector<Topic> added;
   std::vector<std::size_t> counts;
   for (const std::string_view name : names) {
@@ -343,13 +338,6 @@ void UnsubscribeFromAll(Session& session) {
   const Subscriptions ended = std::exchange(session.subscriptions, {});
   if (ended.member && !ended.member->gone) ListenerOf(session).Dismiss(*ended.member);
   if (ended.size() > 0) UpdatePresence(session);
-}
-
-Task<> EndDepartedSubscriptions(Session& session) {
-  const std::set<std::string> channels = std::exchange(session.subscriptions.departures.gone, {});
-  std::vector<std::string_view> words{"sunsubscribe"};
-  words.insert(words.end(), channels.begin(), channels.end());
-  co_await Unsubscribe<false, true>(session, words);
 }
 
 std::span<const SessionCommand> SubscriptionCommands() {

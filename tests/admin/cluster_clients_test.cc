@@ -208,10 +208,10 @@ TEST_F(ClusterClientTest, EveryHostIsInItsOwnListOfNodesOnce) {
 }
 
 TEST_F(ClusterClientTest, ShardChannelsAreApartFromTheOthers) {
-  host::Tenant tenant = Connect(2, "big/cluster");
-  host::Tenant subscriber = Connect(NumberOf(Listed(tenant, "news")), "big/cluster");
+  host::Tenant subscriber = Connect(1, "big/cluster");
   EXPECT_THAT(Pipe(subscriber, {{"PSUBSCRIBE", "*"}, {"SSUBSCRIBE", "news"}}),
               ElementsAre("[psubscribe * 1]", "[ssubscribe news 1]"));
+  host::Tenant tenant = Connect(2, "big/cluster");
   EXPECT_THAT(Pipe(tenant, {{"SPUBLISH", "news", "1"},
                             {"SPUBLISH", "other", "2"},
                             {"PUBLISH", "news", "3"},
@@ -223,70 +223,6 @@ TEST_F(ClusterClientTest, ShardChannelsAreApartFromTheOthers) {
   EXPECT_EQ(subscriber.Receive(), "[pmessage * news 3]");
   EXPECT_EQ(subscriber.Do({"SUNSUBSCRIBE"}), "[sunsubscribe news 0]");
   EXPECT_EQ(tenant.Do({"SPUBLISH", "news", "4"}), "0");
-}
-
-// Bug 30.27.
-TEST_F(ClusterClientTest, AShardChannelIsHeardOnlyWhereItsSlotIsLed) {
-  const std::size_t leader = LeaderOf(3);
-  const std::size_t next = (leader + 1) % Rig::kHosts;
-  host::Tenant old = Connect(leader, "big/cluster");
-  host::Tenant fresh = Connect(next, "big/cluster");
-  host::Tenant plain = Connect(leader);
-  ASSERT_EQ(old.Do({"SUBSCRIBE", "news"}), "[subscribe news 1]");
-  for (host::Tenant* tenant : {&old, &plain})
-    ASSERT_EQ(tenant->Do({"SSUBSCRIBE", key}), fmt::format("[ssubscribe {} 1]", key));
-  EXPECT_EQ(fresh.Do({"SSUBSCRIBE", key}), Moved(leader));
-
-  rig.Must(MoveDatabase(Operator(), "big:3", fmt::format("host-{}", next)));
-  ASSERT_EQ(fresh.Do({"SSUBSCRIBE", key}), fmt::format("[ssubscribe {} 1]", key));
-  Do(0, {"SPUBLISH", key, "1"});
-  for (host::Tenant* tenant : {&fresh, &plain})
-    EXPECT_EQ(tenant->Receive(), fmt::format("[smessage {} 1]", key));
-  EXPECT_EQ(old.Receive(1s), fmt::format("[sunsubscribe {} 0]", key));
-  EXPECT_EQ(Do(0, {"SPUBLISH", key, "2"}), "2");
-  EXPECT_EQ(Do(0, {"PUBLISH", "news", "3"}), "1");
-  EXPECT_EQ(old.Receive(), "[message news 3]");
-}
-
-TEST_F(ClusterClientTest, NoMessageComesFromTheOldHostOnceTheNewOneLeads) {
-  const std::size_t leader = LeaderOf(3);
-  const catalog::Config config = Records()[3].config;
-  const NodeName next = config.in_sync[config.in_sync[0] == config.primary ? 1 : 0];
-  host::Tenant old = Connect(leader, "big/cluster");
-  ASSERT_EQ(old.Do({"SSUBSCRIBE", key}), fmt::format("[ssubscribe {} 1]", key));
-  const auto move = [](Cluster& cluster, NodeName to) -> Task<> {
-    std::ignore = co_await MoveDatabase(cluster, "big:3", std::move(to));
-  };
-  host::Tenant asker = Connect(leader, "big/cluster");
-  Cluster& cluster = Operator();
-  rig.desk().Spawn(move(cluster, next));
-  while (Listed(asker, key) != next) ASSERT_LT(world.elapsed(), 10min);
-  Do(0, {"SPUBLISH", key, "1"});
-  EXPECT_EQ(old.Receive(1s), fmt::format("[sunsubscribe {} 0]", key));
-  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
-    host::Tenant tenant = Connect(host, "big/cluster");
-    EXPECT_EQ(Listed(tenant, key), next);
-  }
-}
-
-TEST_F(ClusterClientTest, AShardChannelGoesOnThroughASplitUnlessItsSlotLeaves) {
-  std::deque<host::Tenant> subscribers;
-  Words channels;
-  Words homes;
-  host::Tenant asker = Connect(0, "big/cluster");
-  for (int i = 0; i < 20; ++i) {
-    const std::string& channel = channels.emplace_back(std::to_string(i));
-    subscribers
-        .emplace_back(rig, app, NumberOf(homes.emplace_back(Listed(asker, channel))), "big/cluster")
-        .Do({"SSUBSCRIBE", channel});
-  }
-  rig.Must(ChangePartitions(Operator(), "big", {.count = 2 * kPartitions}));
-  world.RunFor(3s);
-  for (std::size_t i = 0; i < channels.size(); ++i) {
-    Do(0, {"SPUBLISH", channels[i], "x"});
-    EXPECT_THAT(subscribers[i].Receive(),
-                StartsWith(Listed(asker, channels[i]) == homes[i] ? "[smessage" : "[sunsubscribe"));
-  }
 }
 
 }  // namespace

@@ -1,9 +1,7 @@
 """Stock clients of a partitioned database: plain ones through any host, and cluster clients."""
 
-import itertools
 import json
 import subprocess
-import threading
 
 import pytest
 import redis
@@ -112,40 +110,3 @@ def test_node_cluster_client(shared_cluster, node_clients, library):
         assert increment("before") == "before 1\n"
         move_a_primary(shared_cluster, library)
         assert increment("after") == "after 2\n"
-
-
-@pytest.mark.release_only
-@pytest.mark.parametrize("library", ["ioredis", "node-redis"])
-def test_a_sharded_subscriber_follows_its_slot(shared_cluster, node_clients, library):
-    """Bug 30.27. The old host keeps a partition, so the client keeps its connection to it."""
-    database, channel = f"sharded-{library}", "{a}news"  # In the last partition.
-    client = shared_cluster.create(database, "--partitions", "3")
-    for partition, host in enumerate(["host-0", "host-1", "host-0"]):
-        shared_cluster.run("db", "move", f"{database}:{partition}", "--to", host)
-
-    numbers, heard = itertools.count(), []
-
-    def publish():
-        return client.execute_command("SPUBLISH", channel, next(numbers))
-
-    with subprocess.Popen(
-            ["timeout", "120", "node", "sharded.js", library, f"{database}/cluster", PASSWORD,
-             shared_cluster.node("host-0")["client"], channel],
-            cwd=node_clients, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as node:
-        def tell(line):
-            print(line, file=node.stdin, flush=True)
-            wait_until(lambda: line + "\n" in heard)
-
-        assert node.stdout.readline() == "subscribed\n"
-        threading.Thread(target=heard.extend, args=[node.stdout], daemon=True).start()
-        for host, busy in [("host-1", True), ("host-0", False)]:
-            shared_cluster.run("db", "move", f"{database}:2", "--to", host)
-            if busy:
-                tell("refresh")
-            before = len(heard)
-            wait_until(lambda: publish() == 1 and len(heard) > before + 3)
-        tell("unsubscribe")
-        wait_until(lambda: publish() == 0)
-        node.stdin.close()
-        assert node.wait() == 0
-    assert len(heard) == len(set(heard))
