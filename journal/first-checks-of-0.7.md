@@ -40,10 +40,13 @@ Neap now writes a record into etcd's log, and only etcd 3.4.23 has been run with
 | 26.94's expected failure | It became an end-to-end test. | slightly weaker: it reads the catalog, and does not change it |
 | `attendance_test.cc` | Four tests of trust in replies went with that trust. | looser at first. Two tests of half-closed clients were then added, and not read again |
 | `paused_writes_test.cc` | Its new stories leave out a pause of the primary with stopped clocks, for a client that waits under 505 ms. One story of 2,800 had failed so. | **wider than its reason,** which covers only a pause at the moment of logging. The older stories are unchanged |
+| `Ending.LeavesNoMemberAndNoNameAfterOneInterval`, for `PEXPIRE` | It failed in 6 seeds of 150, and in 10 with 0.6. A slice whose keys have all expired asks 3 s late by design, where 6 s are promised and the test allowed 1. | **2.1 s looser** for the name in that one case |
+| 16.161's expected failure | Only about a third of its purges are late, so four could all be on time. It now times twelve. | stricter |
 | the simulation's watch of the bucket | It is off in the 30% of trials with an archive that damage objects. | a loss of coverage |
 | `KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard` | A rebuild no longer guesses that a rewind was decided. | not read |
 
-Five simulated tests failed only once the branches were merged, since any change shifts the random numbers. Two were the tests' faults. Three were the product's:
+Any change shifts the simulation's random numbers, and each merge made two to four of its 4,100 tests fail. Those that were the tests' faults are above. Others were the product's:
+[dials as a host returns](bugs/30.151-a-bill-that-is-lost.md),
 [a share of a rate](bugs/31.80-a-share-that-came-late.md), [a draft that replaced a list](bugs/29.193-an-emptied-list-of-folders.md), and `db purge --archive`.
 That took 5 s or more in 240 of 2,000 simulated runs, in 0.6 too. Hosts now look four times a second while they erase, and the command asks for no mark that can free nothing. The slowest of 2,000 then took 4.77 s.
 
@@ -52,6 +55,7 @@ That took 5 s or more in 240 of 2,000 simulated runs, in 0.6 too. Hosts now look
 - One `db import --finish` from Redis 6 had not returned after 60 s, just after a pause with stopped clocks. 23 more runs did not show it.
 - A blocked client whose host pauses for over 0.5 s gets a null if its push is then deleted. With one host paused, a later `LPOP` has passed clients that were blocked on others.
 - `XREADGROUP NOACK` is not counted as a pop.
+- A run whose only key is a large collection that has expired did not leave by itself, and waited for that late rewrite.
 - After the only clock is set back, keys that were due within about 3 s still expire.
 - At a quota, one refused message makes every publishing pop of its partition wait 3 s.
 - A damaged label stopped all archiving, and `--emptied` was refused. Damaged usage makes a site's restore exit 1.

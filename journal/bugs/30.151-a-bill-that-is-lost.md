@@ -13,7 +13,7 @@ In none could the command tell that a sheet was missing.
 **Fix.** Sheets are placed, drained and mended as replicas are. [The design](../usage.md#keeping-the-copies) has the options.
 
 - `SheetRing` puts the keepers in different zones, and then on different machines.
-- `SheetCopies` has keepers compare their sheets both ways, and counts only what is on a disk. A host with a new disk begins within a second or two. A keeper that stays away is replaced.
+- `SheetCopies` has keepers compare their sheets both ways, and counts only what is on a disk. A host with a new disk begins within a second or two. At first any host with no sheets did, which added dials just as it came back. A keeper that stays away is replaced.
 - A drain ends only once the host's sheets are on the disks of those that stay.
 - The catalog lists the sheets (format 7), and a bill that lacks one fails. `--accept-loss` gives the rest, since that day could otherwise never be billed.
 

@@ -40,6 +40,13 @@ TEST_P(Ending, LeavesNoMemberAndNoNameAfterOneInterval) {
       if (GetParam()[0] == "SET") cluster.Do(1, {"DEL", "secret-name"});
       cluster.world().RunFor(Cluster::kPurgeBound);
       EXPECT_THAT(cluster.Search("secret-member"), IsEmpty()) << adder[0] << members;
+      // A slice whose keys have all expired asks for its rewrite only once half of the allowed
+      // lateness has passed, since it may need none. See Agenda::Trigger.
+      if (GetParam()[0] == "PEXPIRE" && !cluster.Search("secret-name").empty()) {
+        const Duration last_resort =
+            Cluster::kInterval + (schedule::Allowance(Cluster::kInterval) / 2);
+        cluster.world().RunFor(last_resort + 100ms - Cluster::kPurgeBound);
+      }
       EXPECT_THAT(cluster.Search("secret-name"), IsEmpty()) << adder[0] << members;
     }
   }

@@ -132,7 +132,7 @@ TEST(AStarvedMachine, ShouldPurgeOnTimeAtAnIntervalOfSeconds) {
     }
   }
   Duration late{};
-  for (int value = 0; value < 4; ++value) late = std::max(late, strain.TimeToPurge() - 8s);
+  for (int value = 0; value < 12; ++value) late = std::max(late, strain.TimeToPurge() - 8s);
   RecordProperty("late_ms", std::to_string(late / 1ms));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(late, schedule::Allowance(8s)) << "bug 16.161", "bug 16.161");
 }
