@@ -7,6 +7,7 @@
 #include "admin/upgrade.h"
 #include "archive/window.h"
 #include "catalog/partitions.h"
+#include "schedule/measures.h"
 
 namespace neap::admin {
 namespace {
@@ -153,8 +154,11 @@ purge::Archived Describe(const Archive& archive, const DatabaseView& view, const
   archived.bound.through = holding.purged_through;
   archived.through = account.Through(archived.bound);
   archived.trouble = holding.trouble;
-  if (terms.ended || !record.dropped)
-    archived.until = terms.ended.value_or(account.now() + archive.every) + archive.keep;
+  if (terms.ended || !record.dropped) {
+    // Objects only come due then. Sweeps are spaced out, wait for uploads, and take time.
+    const Instant due = terms.ended.value_or(account.now() + archive.every) + archive.keep;
+    archived.until = due + schedule::Allowance(archive.keep);
+  }
   if (holding.purged_through != purge::kUnknown) {
     archived.late_by =
         Lateness(account.TimeOfDay(holding.purged_through), record, terms, account.now());
