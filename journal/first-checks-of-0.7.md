@@ -38,12 +38,13 @@ Neap now writes a record into etcd's log, and only etcd 3.4.23 has been run with
 | `LateWrites.AListingDoesNotShowAKeyAsExpiredThatIsThenRenewed` | In 9 seeds of 40 a flush made the renewal run again, after the expiry. | as strict |
 | `etcd_start_rule_test.cc` | Its model now has changes of members. | stricter on safety, but **it allows some hangs** (31.90), where it allowed none |
 | 26.94's expected failure | It became an end-to-end test. | slightly weaker: it reads the catalog, and does not change it |
-| `attendance_test.cc` | Four tests of trust in replies went with that trust. | looser at first. Two tests of half-closed clients were then added, and not read again |
+| `attendance_test.cc` | Four tests of trust in replies went with that trust. | justified, but narrower: late pipelined writes are now left to the primary |
 | `paused_writes_test.cc` | Its new stories leave out a pause of the primary with stopped clocks, for a client that waits under 505 ms. One story of 2,800 had failed so. | **wider than its reason,** which covers only a pause at the moment of logging. The older stories are unchanged |
-| `Ending.LeavesNoMemberAndNoNameAfterOneInterval`, for `PEXPIRE` | It failed in 6 seeds of 150, and in 10 with 0.6. A slice whose keys have all expired asks 3 s late by design, where 6 s are promised and the test allowed 1. | **2.1 s looser** for the name in that one case |
-| 16.161's expected failure | Only about a third of its purges are late, so four could all be on time. It now times twelve. | stricter |
+| `Ending.LeavesNoMemberAndNoNameAfterOneInterval`, for `PEXPIRE` | It failed in 6 seeds of 150, and in 10 with 0.6. A slice whose keys have all expired asks 3 s late by design, where 6 s are promised and the test allowed 1. | really wrong. It is **2.1 s looser** for the name in that one case |
+| 16.161's expected failure | Only about a third of its purges are late, so four could all be on time. It now times twelve. | sound |
 | the simulation's watch of the bucket | It is off in the 30% of trials with an archive that damage objects. | a loss of coverage |
-| `KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard` | A rebuild no longer guesses that a rewind was decided. | not read |
+| `KeepsItsNameOrPassesItOnWhicheverHostsHaveHeard` | A rebuild no longer guesses that a rewind was decided. | justified, but looser: it should also assert which names froze |
+| `SplitAgainTest`, `ANewChildTakesNothingFromTheLogOfAnOldOne` | A split now needs a rebuild first. | weaker: that rebuild repeats the old split, so two cases no longer split into another number |
 
 Any change shifts the simulation's random numbers, and each merge made two to four of its 4,100 tests fail. Those that were the tests' faults are above. Others were the product's:
 [dials as a host returns](bugs/30.151-a-bill-that-is-lost.md),
