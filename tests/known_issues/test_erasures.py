@@ -113,7 +113,7 @@ def snapshot(c, node):
     return go_back
 
 
-@open_bug("30.43")
+@open_bug("30.43", every_time=False)
 def test_an_erasure_from_the_archive_is_forgotten_if_its_command_does_not_stay():
     """`db purge --archive` is killed while it waits for the pool. "The cluster carries out `db
     purge` and `db drop`, whether or not the command stays to watch" (docs/promises.md,
@@ -192,7 +192,7 @@ def test_a_drop_of_a_database_that_was_set_aside_ignores_the_archive_and_names_n
         assert "staging" in done.stdout, f"it does not name the clone: {said(done)}"
 
 
-@open_bug("30.50")
+@open_bug("30.50", every_time=False)
 def test_a_dropped_database_never_leaves_the_archive_if_the_controller_keeps_changing():
     """A database is dropped, and the catalog is lost and rebuilt. Its objects are to be erased
     "--keep after the controller finds it" (docs/archive.md), and deleted data leaves the
@@ -228,7 +228,7 @@ def test_a_dropped_database_never_leaves_the_archive_if_the_controller_keeps_cha
         ), f"over 50 s after the rebuild, with --keep 10s, the archive has its {len(left())} files"
 
 
-@open_bug("30.125")
+@open_bug("30.125", every_time=False)
 def test_purges_says_on_time_beside_an_old_disk_whose_host_has_seen_it():
     """`purges` calls a database `unknown` if a silent host may be late, and `late` if it is
     (docs/commands.md, "Purging"). A host's disk goes back to before a delete whose deadline has

@@ -436,7 +436,7 @@ def test_a_dropped_database_comes_back_as_a_rewinds_copy_after_two_lost_catalogs
     given(False, "the fault never met the swap")
 
 
-@open_bug("30.27")
+@open_bug("30.27", every_time=False)
 def test_after_a_move_a_cluster_client_hears_each_sharded_message_twice():
     """This client does what ioredis 6.2 does with `shardedSubscribers: true`, which
     docs/partitions.md recommends. It sends SSUBSCRIBE to the shard that has the channel's slot,

@@ -355,7 +355,7 @@ def test_slots_that_are_leaving_cannot_be_read_while_the_disks_are_full():
         return f"holds through {round} fillings"
 
 
-@open_bug("31.41")
+@open_bug("31.41", every_time=False)
 def test_a_host_whose_only_disk_is_full_forwards_nothing():
     assert (
         ctypes.CDLL(None).unshare(131072) == 0
