@@ -15,6 +15,7 @@
 #include "host/reports/figures.h"
 #include "host/reports/sums.h"
 #include "host/reports/usage_archive.h"
+#include "host/shards/destinations.h"
 #include "host/shards/through_main.h"
 
 namespace neap::host {
@@ -95,6 +96,8 @@ Task<Result<>> Host::Enlist() {
   co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
+  CheckListed(handlers_);
+  CheckListed(replicas_.context().links.handlers());
   co_return Failure(co_await enlistment_.Keep());
 }
 

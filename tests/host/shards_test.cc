@@ -4,9 +4,11 @@
 #include "catalog/layout.h"
 #include "catalog/password.h"
 #include "control/messages.h"
+#include "host/shards/destinations.h"
 #include "host/shards/memory_parts.h"
 #include "redis/client.h"
 #include "redis/first_login.h"
+#include "replication/relayed_swap.h"
 #include "tests/host/sharded.h"
 
 namespace neap::host {
@@ -65,6 +67,18 @@ TEST(MemoryParts, TheyFollowDemandAndNeverPassTheTotal) {
   EXPECT_THAT(settle({9 * kGiB, 0, 0, 0}), ElementsAre(832, 64, 64, 64));
   EXPECT_THAT(settle({9 * kGiB, 2 * kGiB, 100 * kMiB, 0}), ElementsAre(430, 430, 100, 64));
   EXPECT_THAT(settle({0, 0, 0, 0}), ElementsAre(256, 256, 256, 256));
+}
+
+struct Unlisted {
+  static constexpr rpc::Type kType = 255;
+};
+
+TEST(Destinations, AHandlerThatHasNoneFailsACheck) {
+  rpc::Handlers handlers;
+  handlers.On<replication::Pong>([](rpc::Channel&, const replication::Pong&) {});
+  CheckListed(handlers);
+  handlers.On<Unlisted>([](rpc::Channel&, Unlisted) {});
+  EXPECT_DEATH(CheckListed(handlers), "the message of type 255");
 }
 
 TEST(Reports, AHostThatHasJustStartedHasSeenLittleOfItsLoad) {
@@ -268,6 +282,17 @@ class WoundBack : public Shards {
     for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
   }
 
+  void HoldUpAcmesLoopsBeforeTheyLook() {
+    std::set<std::size_t> stuck;
+    ASSERT_TRUE(world.RunUntil([&] {
+      for (std::size_t host = 0; host < 3; ++host) {
+        if (cluster.host(host).replicas().listed() && stuck.insert(host).second)
+          cluster.machine(host).runtime().Work(10s, kAcmesLoop);
+      }
+      return stuck.size() == 3;
+    }));
+  }
+
   std::uint64_t zetas_epoch = 0;
 };
 
@@ -278,16 +303,42 @@ TEST_F(WoundBack, WhatOneShardFindsStopsEveryShardsChanges) {
 }
 
 TEST_F(WoundBack, NoShardChangesAnythingUntilAllHaveLooked) {
-  std::set<std::size_t> stuck;
-  ASSERT_TRUE(world.RunUntil([&] {
-    for (std::size_t host = 0; host < 3; ++host) {
-      if (cluster.host(host).replicas().listed() && stuck.insert(host).second)
-        cluster.machine(host).runtime().Work(10s, kAcmesLoop);
-    }
-    return stuck.size() == 3;
-  }));
+  HoldUpAcmesLoopsBeforeTheyLook();
   world.RunFor(30s);
   EXPECT_EQ(Record(kZeta).config.epoch, zetas_epoch);
+}
+
+// Bug 32.100.
+TEST_F(WoundBack, NorForAPeer) {
+  HoldUpAcmesLoopsBeforeTheyLook();
+  const catalog::Database before = Record(kZeta);
+  catalog::Database next = before;
+  next.settings.interval += 1s;
+  const catalog::Start start = cluster.host(1).replicas().context().incarnation.own().value();
+  const auto link = Dial(0);
+  link->Send(replication::ForShard{kZeta});
+  EXPECT_FALSE(world.Run(link->Call(replication::RelayedSwap{"host-1", start, before, next}, 30s)));
+  EXPECT_EQ(Record(kZeta), before);
+}
+
+// Bug 32.100. Host 3 has no replica, so it can't know.
+TEST_F(WoundBack, NorThroughOne) {
+  HoldUpAcmesLoopsBeforeTheyLook();
+  cluster.Start(3);
+  world.RunFor(1s);
+  ASSERT_TRUE(world.Run(catalog.Update(kZeta, [](catalog::Database& record) {
+    record.holders = {{"host-3"}};
+    return Result<>();
+  })));
+  const catalog::Database before = Record(kZeta);
+  catalog::Database next = before;
+  next.settings.interval += 1s;
+  const replication::Shards& shards = cluster.host(0).replicas().shards();
+  cluster.machine(0).Spawn(shards.Ask(shards.Of(kZeta), [=](replication::Replicas& own) -> Task<> {
+    EXPECT_FALSE(co_await SwapThroughPeer(own.context(), before, next));
+  }));
+  world.RunFor(30s);
+  EXPECT_EQ(Record(kZeta).settings.interval, before.settings.interval);
 }
 
 TEST_F(Shards, AConnectionOnAnotherShardIsServedAsAnyOther) {

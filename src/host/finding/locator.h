@@ -55,6 +55,9 @@ class Locator {
   // Asks the catalog, unless that was done a moment ago. If that fails it begins to ask the hosts.
   Task<> Refresh(std::shared_ptr<Route> route);
   void RefreshSoon(std::shared_ptr<Route> route) { scope_.Spawn(Refresh(std::move(route))); }
+  // Until then the catalog counts as slow. What one of a host's loops finds goes for all.
+  [[nodiscard]] Uptime slow_until() const { return slow_until_; }
+  void NoteSlowUntil(Uptime time) { slow_until_ = std::max(slow_until_, time); }
 
  private:
   using Wanted = Search::Wanted;

@@ -16,12 +16,6 @@ constexpr Duration kRelayLimit = 500ms;
 constexpr Duration kRelayRest = 2s;
 constexpr Duration kRegroupAfter = 1min;
 
-struct ReadKey {
-  static constexpr rpc::Type kType = 75;
-  using Reply = io::Consensus::Value;
-  std::string key;
-};
-
 }  // namespace
 
 void Relay::Serve(rpc::Handlers& handlers) {

@@ -13,6 +13,12 @@
 
 namespace neap::host {
 
+struct ReadKey {
+  static constexpr rpc::Type kType = 75;
+  using Reply = io::Consensus::Value;
+  std::string key;
+};
+
 class Relay final : public io::Consensus {
  public:
   Relay(replication::Context& context, io::Consensus& store) : context_(context), store_(store) {}

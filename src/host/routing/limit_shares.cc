@@ -27,23 +27,6 @@ constexpr std::uint64_t kLeastFlushedPart = 16;
 
 }  // namespace
 
-// Both go to the first partition's primary, which answers with the asker's share.
-struct LimitShares::AskForRate {
-  static constexpr rpc::Type kType = 201;
-  using Reply = std::uint64_t;
-  DbId partition{};
-  std::uint64_t limit_per_s = 0;
-  std::uint64_t wanted_per_s = 0;
-  DbId first{};
-};
-
-struct LimitShares::AskForRoom {
-  static constexpr rpc::Type kType = 202;
-  using Reply = std::uint64_t;
-  DbId partition{};
-  DbId first{};
-};
-
 // Of a partition that has had operations lately.
 struct LimitShares::Rate {
   // Refused ones count too.

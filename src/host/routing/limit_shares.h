@@ -16,6 +16,23 @@ namespace neap::host {
 
 class LimitShares {
  public:
+  // Both go to the first partition's primary, which answers with the asker's share.
+  struct AskForRate {
+    static constexpr rpc::Type kType = 201;
+    using Reply = std::uint64_t;
+    DbId partition{};
+    std::uint64_t limit_per_s = 0;
+    std::uint64_t wanted_per_s = 0;
+    DbId first{};
+  };
+
+  struct AskForRoom {
+    static constexpr rpc::Type kType = 202;
+    using Reply = std::uint64_t;
+    DbId partition{};
+    DbId first{};
+  };
+
   LimitShares(replication::Replicas& replicas, Locator& locator, tenancy::Rations& rations)
       : replicas_(replicas), context_(replicas.context()), locator_(locator), rations_(rations) {}
 
@@ -31,8 +48,6 @@ class LimitShares {
   Task<> MakeRoom(DbId id);
 
  private:
-  struct AskForRate;
-  struct AskForRoom;
   struct Rate;
   struct Room;
   struct Whole;

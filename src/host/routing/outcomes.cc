@@ -6,17 +6,6 @@
 #include "replication/timing.h"
 
 namespace neap::host {
-namespace {
-
-// Version 0.5 sends it before a write that may be slow.
-struct WatchWrites {
-  static constexpr rpc::Type kType = 112;
-
-  DbId db{};
-  std::uint64_t request = 0;
-};
-
-}  // namespace
 
 OutcomeFinder::Sent::Sent(OutcomeFinder& finder, rpc::Channel& channel, redis::Caller* caller,
                           Uptime waiting_since)

@@ -18,6 +18,14 @@
 
 namespace neap::host {
 
+// Version 0.5 sends it before a write that may be slow.
+struct WatchWrites {
+  static constexpr rpc::Type kType = 112;
+
+  DbId db{};
+  std::uint64_t request = 0;
+};
+
 struct Outcome {
   enum class Kind : std::uint8_t { kUnknown, kNotDone, kDone };
 

@@ -64,6 +64,8 @@ class Router final : public redis::Backend {
   void Confirm(DbId db, std::uint64_t mark, Instant right_until,
                std::function<void(bool)> told) override;
   void OnGlanced(DbId db) override;
+  [[nodiscard]] Locator& locator() { return locator_; }
+  [[nodiscard]] static rpc::Type forward_type() { return Forward::kType; }
 
  private:
   class Way;

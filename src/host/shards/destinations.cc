@@ -5,21 +5,32 @@
 
 #include "archive/api.h"
 #include "control/cpu_use.h"
+#include "control/lookout.h"
+#include "control/messages.h"
+#include "control/steward.h"
 #include "feed/api.h"
 #include "host/api.h"
 #include "host/copies/barrier.h"
 #include "host/copies/splits.h"
+#include "host/finding/relay.h"
+#include "host/finding/search.h"
+#include "host/health/drag.h"
 #include "host/reports/slices.h"
 #include "host/reports/slot_samples.h"
 #include "host/reports/traffic.h"
+#include "host/reports/usage_api.h"
 #include "host/routing/client_lists.h"
 #include "host/routing/cursor_search.h"
+#include "host/routing/limit_shares.h"
 #include "host/routing/outcomes.h"
+#include "host/routing/router.h"
 #include "host/routing/stored_bytes.h"
+#include "replication/relayed_swap.h"
 
 namespace neap::host {
 namespace {
 
+using enum Destination::To;
 using enum Destination::Way;
 using Table = std::array<Destination, 256>;
 
@@ -38,6 +49,8 @@ std::optional<DbId> IdIn(const Message& message) {
 std::optional<DbId> IdIn(const PrepareChild& message) { return message.child; }
 std::optional<DbId> IdIn(const CedeSlots& message) { return message.parent; }
 std::optional<DbId> IdIn(const CedeWithLines& message) { return message.request.parent; }
+std::optional<DbId> IdIn(const LimitShares::AskForRate& message) { return message.first; }
+std::optional<DbId> IdIn(const LimitShares::AskForRoom& message) { return message.first; }
 std::optional<DbId> IdIn(const ImportFrom& message) { return message.import.id; }
 std::optional<DbId> IdIn(const DescribeReplicas& message) {
   return message.ids.size() == 1 ? std::optional(message.ids.front()) : std::nullopt;
@@ -51,7 +64,7 @@ std::optional<DbId> About(const Bytes& body) {
 
 template <class... Message>
 void ToOwner(Table& table, Destination::Way way) {
-  ((table[Message::kType] = {About<Message>, way}), ...);
+  ((table[Message::kType] = {kShards, About<Message>, way}), ...);
 }
 
 // ---- Messages for all. Each Add puts one more shard's reply into the first's.
@@ -127,7 +140,15 @@ std::optional<DbId> NoneInParticular(const Bytes& /*message*/) { return std::nul
 
 template <class... Message>
 void ToAll(Table& table) {
-  ((table[Message::kType] = {.about = NoneInParticular, .merge = MergeAll<Message>}), ...);
+  ((table[Message::kType] = {.to = kShards, .about = NoneInParticular, .merge = MergeAll<Message>}),
+   ...);
+}
+
+// ---- The rest
+
+template <class... Message>
+void ToOneLoop(Table& table, Destination::To to) {
+  ((table[Message::kType] = {to}), ...);
 }
 
 Table MakeTable() {
@@ -141,20 +162,46 @@ Table MakeTable() {
           MeasureReplica, SampleSlots, FindOutcome>(table, kAlone);
   ToOwner<archive::CatchUp, archive::CompareMark, archive::HoldWrites, archive::ReleaseWrites,
           feed::Relay, feed::Inquire, feed::Seal>(table, kAlone);
-  ToOwner<archive::Scrub>(table, kAlone);
+  ToOwner<archive::Scrub, LimitShares::AskForRate, LimitShares::AskForRoom>(table, kAlone);
 
   ToAll<Forecast, ListSlices, ListClients, WatchTraffic, control::GetCpuUse,
         archive::DescribeArchived>(table);
   table[DescribeReplicas::kType].merge = MergeAll<DescribeReplicas>;
-  table[FindCursor::kType] = {.about = NoneInParticular, .merge = TakeAny};
+  table[FindCursor::kType] = {.to = kShards, .about = NoneInParticular, .merge = TakeAny};
+
+  ToOneLoop<DescribeHost, DescribeCluster, DescribeLoad, ListRewrites, ReviewRewrites, ListSheets,
+            ReadSheet, KeepSheet, HandOverSheets, AskDrag>(table, kMainLoop);
+  ToOneLoop<control::Ping, control::GetUsage, control::IsSilent, control::WhereIs,
+            control::IsCutOff, control::HostIsHot, control::Tip>(table, kMainLoop);
+
+  // These belong to their channel: a link, which is with one shard for good, or an export's.
+  ToOneLoop<replication::Ping, replication::Pong, replication::Introduce, replication::Attach,
+            replication::Append, replication::Ack, replication::Detach, replication::CouldLead,
+            replication::TakeOver, replication::FlushSoon>(table, kAnyLoop);
+  table[Router::forward_type()] = {kAnyLoop};
+  table[0] = {kAnyLoop};  // See Handlers::AnswerAs.
+  ToOneLoop<StillWaiting, Deserted, WatchWrites, Borrow, FindSealed>(table, kAnyLoop);
+  // Each loop can speak for the host.
+  ToOneLoop<FindDatabase, Scout, ReadKey, CheckReach, PrepareForFormat, DescribePreparation,
+            archive::SweepArchive, archive::FindStrays, archive::TryArchive,
+            replication::RelayedSwap>(table, kAnyLoop);
   return table;
 }
 
 }  // namespace
 
-const Destination* DestinationOf(rpc::Type type) {
+const Destination& DestinationOf(rpc::Type type) {
   static const Table kTable = MakeTable();
-  return kTable[type].about != nullptr ? &kTable[type] : nullptr;
+  return kTable[type];
+}
+
+void CheckListed(const rpc::Handlers& handlers) {
+  for (std::size_t number = 0; number < std::tuple_size_v<Table>; ++number) {
+    const auto type = static_cast<rpc::Type>(number);
+    if (handlers.Has(type) && DestinationOf(type).to == kUnlisted)
+      CheckFailed(fmt::format("MakeTable to list the message of type {}", number), __FILE__,
+                  __LINE__);
+  }
 }
 
 }  // namespace neap::host

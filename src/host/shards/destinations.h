@@ -1,7 +1,7 @@
 // host/shards/destinations.h: which shards of a host each message from outside is for.
 //
-// One that is not listed is taken by the loop that it comes to. So list every call whose answer
-// rests on a replica: from another shard, "there is none here" would be false.
+// Every message that a host takes is listed, since no default is safe: from the wrong loop, "there
+// is no such replica here" would be false.
 #pragma once
 
 #include <optional>
@@ -12,12 +12,19 @@
 namespace neap::host {
 
 struct Destination {
+  enum class To : std::uint8_t {
+    kUnlisted,
+    kAnyLoop,  // The one that it comes to.
+    kMainLoop,
+    kShards,  // The rest says which.
+  };
   enum class Way : std::uint8_t {
     kAlone,
     kWithIdleChannel,  // From the main loop, which should not carry all the files that follow.
     kWithChannel,      // Its handler goes on using that.
   };
 
+  To to = To::kUnlisted;
   // The one database that a message is about, if there is one.
   std::optional<DbId> (*about)(const Bytes& message) = nullptr;
   Way way = Way::kAlone;
@@ -26,6 +33,8 @@ struct Destination {
                          Format format) = nullptr;
 };
 
-[[nodiscard]] const Destination* DestinationOf(rpc::Type type);
+[[nodiscard]] const Destination& DestinationOf(rpc::Type type);
+// Fails a check if one of them is for a message that is not listed.
+void CheckListed(const rpc::Handlers& handlers);
 
 }  // namespace neap::host

@@ -21,27 +21,26 @@ void Switchboard::Join(std::vector<Switchboard*> all) { all_ = std::move(all); }
 
 void Switchboard::Attend(rpc::Handlers& handlers) {
   if (!shards_.several()) return;
-  handlers.set_divert([this, &handlers](rpc::Channel& channel, const rpc::Request& request) {
-    return Divert(handlers, channel, request);
+  handlers.set_divert([this](rpc::Channel& channel, const rpc::Request& request) {
+    return Divert(channel, request);
   });
 }
 
-bool Switchboard::Divert(const rpc::Handlers& handlers, rpc::Channel& channel,
-                         const rpc::Request& request) {
+bool Switchboard::Divert(rpc::Channel& channel, const rpc::Request& request) {
   const bool is_call = request.call != 0;
   const auto pass = [&](std::uint32_t index) { return To(index).PassOn(request, kPassingLimit); };
-  const Destination* const destination = DestinationOf(request.type);
-  if (destination == nullptr) {
-    if (!is_call || shards_.on_main() || handlers.Has(request.type)) return false;
+  const Destination& destination = DestinationOf(request.type);
+  if (destination.to != Destination::To::kShards) {
+    if (destination.to != Destination::To::kMainLoop || !is_call || shards_.on_main()) return false;
     Rare<"host: a shard passed a call to the main loop">();
     channel.AnswerWith(request, pass(shards_.main()));
     return true;
   }
 
-  if (const std::optional<DbId> id = destination->about(request.body)) {
+  if (const std::optional<DbId> id = destination.about(request.body)) {
     if (shards_.Owns(*id)) return false;
-    const bool needs_channel = destination->way == Destination::Way::kWithChannel;
-    const bool bulk = destination->way == Destination::Way::kWithIdleChannel && shards_.on_main();
+    const bool needs_channel = destination.way == Destination::Way::kWithChannel;
+    const bool bulk = destination.way == Destination::Way::kWithIdleChannel && shards_.on_main();
     if ((needs_channel || bulk) && channel.movable()) {
       Move(channel, request, shards_.Of(*id));
       return true;
@@ -54,12 +53,12 @@ bool Switchboard::Divert(const rpc::Handlers& handlers, rpc::Channel& channel,
   }
 
   // Without a merge it is malformed, as its handler will find.
-  if (destination->merge == nullptr || !is_call) return false;
+  if (destination.merge == nullptr || !is_call) return false;
   std::vector<Task<Result<Bytes>>> calls;
   calls.reserve(shards_.count());
   for (std::uint32_t index = 0; index < shards_.count(); ++index) calls.push_back(pass(index));
   channel.AnswerWith(request,
-                     Gather(*destination, request.body, std::move(calls), runtime_.format()));
+                     Gather(destination, request.body, std::move(calls), runtime_.format()));
   return true;
 }
 

@@ -2,7 +2,7 @@
 // for.
 //
 // So callers need not know that a host has shards. A call about one database is passed to its
-// shard, one about all goes to every shard, and any that a shard has no handler for goes to the
+// shard, one about all goes to every shard, and one about the host goes to the
 // main loop. Some messages take their whole channel along instead. See host/shards/destinations.h.
 //
 // A link is never moved, and its heartbeats and logs are never passed on: see replication/links.h.
@@ -47,7 +47,7 @@ class Switchboard {
   }
 
  private:
-  bool Divert(const rpc::Handlers& handlers, rpc::Channel& channel, const rpc::Request& request);
+  bool Divert(rpc::Channel& channel, const rpc::Request& request);
   void Move(rpc::Channel& channel, const rpc::Request& request, std::uint32_t index);
   [[nodiscard]] rpc::Channel& To(std::uint32_t index);
 
