@@ -22,6 +22,7 @@ class Archivist {
   // It must outlive the handlers' channels.
   void Start(rpc::Handlers& handlers);
   [[nodiscard]] Lag lag() const;
+  [[nodiscard]] Writers& shared() { return shared_; }
   // Fails if the cluster has no archive.
   [[nodiscard]] Result<Vault> OpenVault();
 

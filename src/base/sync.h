@@ -74,6 +74,7 @@ class Semaphore {
   Task<Permit> Acquire(Uptime due);
   // Permits that are held stay good.
   void SetPermits(std::size_t permits);
+  [[nodiscard]] std::size_t permits() const { return permits_; }
   [[nodiscard]] bool idle() const { return held_ == 0 && queue_.empty(); }
 
  private:

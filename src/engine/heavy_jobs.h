@@ -2,11 +2,14 @@
 //
 // A job goes through its files a section at a time, and the host holds a few sections for it. Those
 // are small, unless one has a large value. Such a job claims its memory before it is offered.
+// One claim may be half of the budget, so that is not divided: shards claim from the main loop.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 
 #include "base/sync.h"
 #include "files/errand.h"
@@ -22,9 +25,13 @@ class HeavyJobs {
 
   class Claim {
    public:
+    using Hasten = std::function<void(Duration within)>;
+
     // `section_bytes` is the largest of the job's inputs'. `errands` are those of their folder.
     Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& errands, const pool::Job& job,
           std::uint64_t section_bytes);
+    Claim(HeavyJobs& jobs, io::Runtime& runtime, const schedule::Claim& terms, std::size_t bytes,
+          Hasten hasten);
     Claim(const Claim&) = delete;
     Claim& operator=(const Claim&) = delete;
     ~Claim();
@@ -34,10 +41,11 @@ class HeavyJobs {
 
    private:
     [[nodiscard]] bool Fits() const;
+    Task<> AwaitOnMainLoop();
 
     HeavyJobs& jobs_;
     io::Runtime& runtime_;
-    files::Errands& errands_;
+    Hasten hasten_;
     schedule::Claim terms_;
     std::size_t bytes_;
     bool granted_ = false;
@@ -47,9 +55,16 @@ class HeavyJobs {
   // A job with no larger section claims nothing.
   static constexpr std::uint64_t kLightBytes = kMiB;
 
+  // For a shard, on its `loop`, before any claim. Both last until the loops are stopped.
+  void Join(io::Loop& loop, HeavyJobs& main);
+
  private:
+  io::Loop* loop_ = nullptr;
+  HeavyJobs* main_ = nullptr;             // Only the main loop may use it.
   std::multimap<Uptime, Claim*> claims_;  // By deadline.
   Signal released_;
+  // On the main loop: one in place of each of the shards' claims.
+  std::map<std::pair<const io::Loop*, const Claim*>, std::unique_ptr<Claim>> proxies_;
 };
 
 }  // namespace neap::engine

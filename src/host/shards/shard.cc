@@ -189,6 +189,10 @@ void Shard::OnRewrite(DbId db, std::string_view family, schedule::Rewrite rewrit
 
 void Shard::Join(std::vector<replication::Shards::Member> members, std::vector<Switchboard*> boards,
                  std::uint32_t own) {
+  if (const replication::Shards::Member& main = members.back(); &main != &members[own]) {
+    replicas_.context().engines.heavy_jobs->Join(*members[own].loop,
+                                                 *main.replicas->context().engines.heavy_jobs);
+  }
   replicas_.Join(std::move(members), own);
   switchboard_.Join(std::move(boards));
 }

@@ -7,6 +7,7 @@
 #include "base/rare.h"
 #include "host/descriptors.h"
 #include "host/shards/memory_parts.h"
+#include "host/shards/permits.h"
 #include "host/shards/through_main.h"
 #include "io/crossing.h"
 #include "redis/attendance.h"
@@ -108,6 +109,7 @@ Task<Result<>> ShardSet::Spread(std::uint32_t count) {
   };
   co_await shards().AskEach<void>(join);
   scope_.Spawn(ShareDirectory());
+  scope_.Spawn(KeepPermitsDivided(*this));
   scope_.Spawn(DivideMemory());
   for (std::uint32_t index = 0; index < count; ++index)
     scope_.Spawn(Fulfil(Watch(index), failure_));
