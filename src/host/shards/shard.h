@@ -80,6 +80,7 @@ class Shard {
   [[nodiscard]] rpc::Handlers& handlers() { return handlers_; }
   [[nodiscard]] Switchboard& switchboard() { return switchboard_; }
   [[nodiscard]] redis::Server& tenants() { return *tenants_; }
+  [[nodiscard]] Locator& locator() { return router_.locator(); }
   [[nodiscard]] UsageCounter& usage() { return usage_; }
   [[nodiscard]] archive::Archivist& archivist() { return archivist_; }
 

@@ -162,13 +162,21 @@ void ShardSet::ShareIncarnation() {
 Task<Error> ShardSet::Watch(std::uint32_t index) {
   for (;; co_await io::Sleep(parts_.runtime, kWatchPause)) {
     const auto look = [further = further_[index], frozen = parts_.catalog.consensus().frozen(),
-                       format = parts_.runtime.format(), known = bool{accounted_[index]}] {
+                       addresses = parts_.catalog.consensus().Addresses(),
+                       slow_until = main_.locator().slow_until(), format = parts_.runtime.format(),
+                       known = bool{accounted_[index]}] {
       further->consensus.set_frozen(frozen);
+      further->consensus.set_addresses(addresses);
       further->shard.replicas().context().runtime.set_format(format);
-      return known || further->shard.replicas().Accounted();
+      further->shard.locator().NoteSlowUntil(slow_until);
+      return std::pair(known || further->shard.replicas().Accounted(),
+                       further->shard.locator().slow_until());
     };
     const auto answered = [&]() -> Task<bool> {
-      accounted_[index] = co_await io::Call(loops_->main(), loops_->at(index), look);
+      const auto [accounted, slow_until] =
+          co_await io::Call(loops_->main(), loops_->at(index), look);
+      accounted_[index] = accounted;
+      main_.locator().NoteSlowUntil(slow_until);
       co_return true;
     };
     if (co_await WhenEither(answered(), AfterPauses(parts_.runtime, kStuckPauses))) continue;

@@ -14,6 +14,7 @@ class ConsensusThroughMain final : public io::Consensus {
   ConsensusThroughMain(io::Loop& here, io::Consensus& store, std::vector<std::string> addresses)
       : here_(here), store_(store), addresses_(std::move(addresses)) {}
 
+  void set_addresses(std::vector<std::string> addresses) { addresses_ = std::move(addresses); }
   // Each answer brings that up to date too.
   void set_frozen(bool frozen) { frozen_ = frozen; }
 
@@ -37,7 +38,7 @@ class ConsensusThroughMain final : public io::Consensus {
 
   io::Loop& here_;
   io::Consensus& store_;
-  const std::vector<std::string> addresses_;
+  std::vector<std::string> addresses_;
   bool frozen_ = false;
 };
 
