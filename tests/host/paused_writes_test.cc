@@ -26,6 +26,7 @@ struct Pause {
   Kind kind = Kind::kClocksRun;
   Duration at{};  // From when the write is sent.
   Duration length{};
+  std::optional<sim::LoopNumber> only_loop;  // Of those that stick.
 };
 
 enum class Write : std::uint8_t {
@@ -54,6 +55,7 @@ struct Story {
   bool owed_reply = false;  // To a command that is sent along with it.
   Closed closed = Closed::kResets;
   bool killed = false;  // Its host closes the connection.
+  bool astray = false;  // It is on another shard than its database.
   std::size_t hosts = 6;
   std::uint32_t shards = Cluster::DefaultShards();
   std::uint64_t seed = 1;
@@ -69,9 +71,11 @@ std::string Describe(const Story& story) {
       story.linked, story.expires, story.latency / 1ms, story.followers_latency / 1ms,
       story.clock_error / 1ms, story.reads_by_lease, static_cast<int>(story.write),
       story.owed_reply, static_cast<int>(story.closed), story.killed, story.busy);
-  for (const auto& [host, kind, at, length] : story.pauses) {
+  if (story.astray) text += ", astray";
+  for (const auto& [host, kind, at, length, only_loop] : story.pauses) {
     text += fmt::format("; host {} pauses in way {} at {} us for {} ms", host,
                         static_cast<int>(kind), at / 1us, length / 1ms);
+    if (only_loop) text += fmt::format(", only loop {}", *only_loop);
   }
   return text;
 }
@@ -92,7 +96,8 @@ class Stage {
     const bool pops = story_.write == Write::kPop;
     EXPECT_EQ(later.Do({"SET", pops ? "other" : "k", "first"}), "OK");
     if (story_.logged_in) {
-      EXPECT_TRUE(world_.Run(Connect().LogIn("acme", "secret", 15s)));
+      story_.astray ? ConnectAstray() : void(Connect());
+      EXPECT_TRUE(world_.Run(client_->LogIn("acme", "secret", 15s)));
       if (story_.linked) EXPECT_TRUE(world_.Run(client_->Call({"GET", "k"}, 15s)));
     }
     for (int i = 0; story_.busy && i < 4; ++i)
@@ -134,6 +139,10 @@ class Stage {
     return client_.emplace(laptop_.runtime(), laptop_.network(),
                            fmt::format("host-{}:1", story_.entry));
   }
+  // Those that name no database go to each shard in turn, and the database is on the first.
+  void ConnectAstray() {
+    for (int i = 0; i < 2; ++i) EXPECT_TRUE(world_.Run(Connect().Call({"PING"}, 15s)));
+  }
   void SendOld() {
     if (!story_.logged_in) Connect().Send({"AUTH", "acme", "secret"});
     if (story_.owed_reply) client_->Send({"SELECT", "0"});
@@ -156,7 +165,7 @@ class Stage {
         return paused.PauseWithClocks(/*wall_too=*/pause.kind == Kind::kClocksStand);
       }
       for (sim::LoopNumber loop = 0; loop < paused.loop_count(); ++loop) {
-        paused.Work(pause.length, loop);
+        if (loop == pause.only_loop.value_or(loop)) paused.Work(pause.length, loop);
       }
     });
     if (pause.kind == Kind::kLoopsStick) return;
@@ -232,6 +241,16 @@ Story DrawWithAnyEnd(Kind kind, std::uint64_t seed) {
       return pause.host == kPrimary && pause.kind == Kind::kClocksStand && story.patience < 505ms;
     });
   }
+  return story;
+}
+
+// What only shards allow: the loops of a host stick one at a time, and it forwards to itself.
+Story DrawForShards(Kind kind, std::uint64_t seed) {
+  Story story = seed % 2 == 0 ? Draw(kind, seed) : DrawWithAnyEnd(kind, seed);
+  Random random(story.seed * 4 + static_cast<std::uint64_t>(kind) + 2'000'000'000);
+  story.astray = story.logged_in && (kind != Kind::kLoopsStick || random.Chance(0.5));
+  if (kind != Kind::kLoopsStick) return story;
+  for (Pause& pause : story.pauses) pause.only_loop = random.Below(story.astray ? 3 : 2);
   return story;
 }
 
@@ -485,6 +504,11 @@ class AnyPause : public testing::TestWithParam<std::tuple<Kind, std::uint32_t>> 
 TEST_P(AnyPause, LetsNoClosedClientsWriteUndoANewerOne) { PlayStories(Draw); }
 
 TEST_P(AnyPause, NorWhateverItWritesAndHoweverItEnds) { PlayStories(DrawWithAnyEnd); }
+
+// Bugs 28.122 and 28.123.
+TEST_P(AnyPause, NorWhicheverLoopItIsOn) {
+  if (std::get<std::uint32_t>(GetParam()) > 1) PlayStories(DrawForShards);
+}
 
 INSTANTIATE_TEST_SUITE_P(KindsAndShards, AnyPause,
                          testing::Combine(testing::Values(Kind::kClocksRun, Kind::kWallIsPutRight,
