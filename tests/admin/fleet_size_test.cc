@@ -75,11 +75,11 @@ TEST_F(FleetSize, ARestartListsTheNodesOnlyWhereTheyHaveChanged) {
 }
 
 TEST_F(FleetSize, TheControllerNoticesALossWithinTwoSeconds) {
-  host::Host& controller = MakeController(7);
+  MakeController(7);
   world.RunFor(2s);
   for (std::size_t host = 0; host < 3; ++host) fleet.machine(host).runtime().Pause();
   const Duration lost = world.elapsed();
-  const auto noticed = [&] { return controller.Report().RunAtOnce()->unreachable_databases == 1; };
+  const auto noticed = [&] { return fleet.Report(7).unreachable_databases == 1; };
   while (!noticed() && world.elapsed() - lost < 1min) world.RunFor(50ms);
   RecordProperty("seconds", std::to_string(ToSeconds(world.elapsed() - lost)));
   EXPECT_LE(world.elapsed() - lost, 2s);

@@ -31,7 +31,7 @@ class PartitionSlotsTest : public PartitionedTest {
 
   replication::Replica& Leader() {
     const catalog::Database record = Records()[1];
-    return *rig.replicas(NumberOf(record.config.primary)).Find(record.id);
+    return *rig.replicas(NumberOf(record.config.primary), record.id).Find(record.id);
   }
 
   const std::string a = KeyIn(1);

@@ -342,7 +342,7 @@ class InterruptedSplitTest : public SplittingTest,
       case Step::kRecorded:
         return Stored(child).version > 0;
       case Step::kLinked:
-        return rig.replicas(0).context().files.CountSound(child) > 0;
+        return rig.replicas(0, child).context().files.CountSound(child) > 0;
       case Step::kCeded:
         return ParentsManifest().cession.has_value();
       case Step::kElected:

@@ -28,7 +28,7 @@ class ColdReads : public testing::Test {
       record.settings.interval = 24h;
     });
     Options options = cluster.OptionsOf(0);
-    options.cores = 2;
+    options.cores = options.shards + 1;
     options.cache_bytes = 96 * kKiB;
     cluster.machine(0).Kill();
     cluster.Start(0, options);

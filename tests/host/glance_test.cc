@@ -13,7 +13,7 @@ class GlanceTest : public testing::Test {
  protected:
   GlanceTest() {
     Options options = cluster.OptionsOf(0);
-    options.cores = 2;
+    options.cores = options.shards + 1;
     cluster.machine(0).Kill();
     cluster.Start(0, options);
     NEAP_CHECK(cluster.Settle());

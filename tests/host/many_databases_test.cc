@@ -63,7 +63,7 @@ class ManyDatabasesTest : public testing::Test {
   // A host's queues then let in as many for each real database as they would.
   void ScaleQueues(std::size_t databases) {
     for (std::size_t host = 0; host < 3; ++host) {
-      replication::Commons& commons = cluster.replicas(host).context().commons;
+      replication::Commons& commons = cluster.host(host).replicas().context().commons;
       const auto scaled = [&](std::size_t permits) {
         return std::max<std::size_t>(1, permits * kDatabases / databases);
       };

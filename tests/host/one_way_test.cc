@@ -69,7 +69,7 @@ class OneWayForNewConnections : public OneWay {
       for (;; co_await io::Sleep(context.runtime, 1s)) {
         std::ignore = co_await context.Call(peer, control::Ping{}, 1s);
       }
-    }(cluster.replicas(host).context(), from.name()));
+    }(cluster.host(host).replicas().context(), from.name()));
     world.RunFor(10ms);
     cluster.machine(host).network().Bar(from.network());
   }

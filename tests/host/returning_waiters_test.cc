@@ -16,7 +16,8 @@ constexpr std::array kFormats{kOldestLiveFormat, kNewestFormat};
 
 // Host 3 has no replica, and is further away than the others.
 struct Story {
-  explicit Story(Format format = Format::kV5, std::size_t hosts = 4) : cluster(hosts) {
+  explicit Story(Format format = Format::kV5, std::size_t hosts = 4)
+      : cluster(hosts, 1, format < Format::kV6 ? 1 : Cluster::DefaultShards()) {
     for (std::size_t host = 0; host < hosts; ++host)
       cluster.machine(host).runtime().set_format(format);
     cluster.machine(0).network().ResetConnections();  // Its backups attach again, in that format.

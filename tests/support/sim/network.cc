@@ -322,7 +322,7 @@ void Network::Socket::Receive() {
   }
   if (steps_owed_ > 0) {
     expecting_ = true;
-    return home_.ShakeHands([self = shared_from_this()] {
+    return home_.ShakeHands(loop_, [self = shared_from_this()] {
       --self->steps_owed_;
       self->Receive();
     });
@@ -389,25 +389,35 @@ std::unique_ptr<io::Stream> Network::DialFrom(LoopNumber loop, const Address& ad
   };
   if (audience == io::Audience::kMembers && conditions_.handshake_cost > 0us) {
     socket->OweSteps(1);
-    ShakeHands(std::move(connect));
+    ShakeHands(loop, std::move(connect));
   } else {
     runtime_.AfterOn(loop, conditions_.latency.Draw(timeline.random()), std::move(connect));
   }
   return std::make_unique<Stream>(runtime_, std::move(socket));
 }
 
-void Network::ShakeHands(std::function<void()> done) {
-  steps_.push_back(std::move(done));
-  if (steps_.size() == 1) runtime_.Schedule(0us, [this] { TakeStep(); });
+void Network::ShakeHands(LoopNumber loop, std::function<void()> done) {
+  const bool idle = FirstStepOf(loop) == steps_.end();
+  steps_.emplace_back(loop, std::move(done));
+  if (idle) TakeStep(loop);
 }
 
-void Network::TakeStep() {
-  runtime_.Work(conditions_.handshake_cost / 2);
-  runtime_.Schedule(0us, [this] {
-    const std::function<void()> done = std::move(steps_.front());
-    steps_.pop_front();
-    if (!steps_.empty()) runtime_.Schedule(0us, [this] { TakeStep(); });
+Network::Steps::iterator Network::FirstStepOf(LoopNumber loop) {
+  return std::ranges::find(steps_, loop, &Steps::value_type::first);
+}
+
+// Each holds up the loop that has its socket.
+void Network::TakeStep(LoopNumber loop) {
+  const auto finish = [this, loop] {
+    const auto step = FirstStepOf(loop);
+    const std::function<void()> done = std::move(step->second);
+    steps_.erase(step);
+    if (FirstStepOf(loop) != steps_.end()) TakeStep(loop);
     done();
+  };
+  runtime_.ScheduleOn(loop, 0us, [this, loop, finish] {
+    runtime_.Work(conditions_.handshake_cost / 2, loop);
+    runtime_.ScheduleOn(loop, 0us, finish);
   });
 }
 

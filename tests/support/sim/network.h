@@ -105,13 +105,15 @@ class Network final : public io::Network {
  private:
   class Socket;
   class Stream;
+  using Steps = std::deque<std::pair<LoopNumber, std::function<void()>>>;
 
   [[nodiscard]] bool Reaches(const Network& to) const {
     return to.powered_ && !cut_to_.contains(&to);
   }
   // Handshakes wait in line, and each turn of the loop does one step: half of the cost.
-  void ShakeHands(std::function<void()> done);
-  void TakeStep();
+  void ShakeHands(LoopNumber loop, std::function<void()> done);
+  Steps::iterator FirstStepOf(LoopNumber loop);
+  void TakeStep(LoopNumber loop);
   std::shared_ptr<Socket> NewSocket(LoopNumber loop);
   [[nodiscard]] std::vector<std::shared_ptr<Socket>> Sockets() const;
   void BreakConnections(double chance, bool heard_here, bool heard_there,
@@ -122,7 +124,7 @@ class Network final : public io::Network {
   Conditions conditions_;
   bool powered_ = true;
   std::uint64_t dials_ = 0;
-  std::deque<std::function<void()>> steps_;
+  Steps steps_;
   std::set<const Network*> cut_to_;
   std::set<const Network*> barred_from_;
   std::vector<std::weak_ptr<Socket>> sockets_;
