@@ -381,6 +381,10 @@ void Shard::Describe(HostReport& report) {
     report.spending.seen = seen;
     report.verified_bytes = report.verified_bytes.value_or(0) + files.store.verified_bytes();
   }
+  if (!replicas_.shards().on_main()) {
+    for (const replication::Context& folder : replicas_.contexts())
+      report.log_memory_bytes += folder.memory_bytes;
+  }
   std::ranges::move(shares_.Shortages(), std::back_inserter(report.shortages));
   for (const auto& [id, replica] : replicas_.all()) {
     if (replica->store().member()) {
