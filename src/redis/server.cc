@@ -21,13 +21,16 @@ constexpr std::size_t kChecksPerTurn = 256;
 class Lobby {
  public:
   Lobby(io::Runtime& runtime, Backend& backend, tenancy::Shares& shares, Server::Options options)
-      : commons{runtime, backend, shares, options}, sweep_(runtime) {
+      : commons{runtime, backend, shares, options},
+        most_guests_(options.descriptors),
+        sweep_(runtime) {
     commons.close = std::bind_front(&Lobby::Finish, this);
   }
 
   void Admit(std::unique_ptr<io::Stream> stream, std::string_view input, Duration held_up) {
     if (connections_.size() >=
-        std::min(commons.options.max_connections, commons.options.descriptors)) {
+            std::min(commons.options.max_connections, commons.options.descriptors) ||
+        commons.guests.size() >= most_guests_) {
       ++commons.counters.limit_refusals;
       if (commons.guests.empty()) {
         return stream->Write(Bytes(nullptr, "-ERR max number of clients reached\r\n"));
@@ -84,6 +87,7 @@ class Lobby {
     });
   }
 
+  const std::size_t most_guests_;
   std::vector<ConnectionId> finished_;
   io::Timer sweep_;
   Signal swept_;
@@ -106,6 +110,10 @@ Result<> Server::Listen(io::Network& network, const Address& address) {
 void Server::Prepare(io::Network& network, const Address& address) {
   lobby_->commons.address = address;
   lobby_->commons.desks.Start(network);
+}
+
+void Server::set_descriptors(std::size_t descriptors) {
+  lobby_->commons.options.descriptors = descriptors;
 }
 
 void Server::Admit(std::unique_ptr<io::Stream> stream, std::string_view input) {

@@ -58,6 +58,8 @@ class Server {
   Result<> Listen(io::Network& network, const Address& address);
   // In place of listening, for a server whose connections are accepted elsewhere.
   void Prepare(io::Network& network, const Address& address);
+  // Those that have yet to log in may still use no more than it began with.
+  void set_descriptors(std::size_t descriptors);
   // `input` has been received already. Not to be called from a task.
   void Admit(std::unique_ptr<io::Stream> stream, std::string_view input);
 

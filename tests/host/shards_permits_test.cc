@@ -1,7 +1,9 @@
-// Shards give a host no more permits than it has with one loop. Bug 32.102.
+// With shards a host has as many permits and connections as with one loop. Bugs 32.102 and 32.103.
 #include <gmock/gmock.h>
 
+#include "host/descriptors.h"
 #include "host/shards/permits.h"
+#include "redis/client.h"
 #include "tests/host/sharded.h"
 
 namespace neap::host {
@@ -82,6 +84,55 @@ TEST_F(ShardsPermits, JobsOnLargeValuesShareOneBudget) {
   EXPECT_EQ(held, 2);
   world.RunFor(10s);
   EXPECT_EQ(held, 3);
+}
+
+class ShardsConnections : public Sharded {
+ protected:
+  static constexpr std::uint64_t kOpenFiles = 600;
+  static constexpr std::size_t kTotal = ShareOutDescriptors(kOpenFiles).tenants;
+
+  ShardsConnections() {
+    Options options = cluster.OptionsOf(0);
+    options.open_file_limit = kOpenFiles;
+    cluster.machine(0).Kill();
+    cluster.Start(0, options);
+    world.RunFor(5s);
+  }
+  // Returns how many were let in, of more than there is room for.
+  std::size_t Crowd(const std::string& database, const std::string& password = "secret") {
+    std::size_t count = 0;
+    for (std::size_t i = 0; i < kTotal; ++i) {
+      redis::Client& client =
+          clients.emplace_back(outside.runtime(), outside.network(), "host-0:1");
+      if (password.empty()) {
+        client.Send({"HELLO", "1", "AUTH", database, "none"});
+        world.RunFor(1ms);
+      } else if (world.Run(client.LogIn(database, password, 5s))) {
+        ++count;
+      } else {
+        clients.pop_back();
+      }
+    }
+    world.RunFor(1s);
+    return count;
+  }
+
+  std::list<redis::Client> clients;
+};
+
+TEST_F(ShardsConnections, OneTenantMayHaveMostAndAnotherStillGetsSome) {
+  EXPECT_GT(Crowd("zeta"), kTotal * 2 / 3);
+  EXPECT_GT(Crowd("acme"), kTotal / 8);
+  EXPECT_LE(clients.size(), kTotal);
+  clients.clear();
+  world.RunFor(1s);
+  EXPECT_GT(Crowd("acme"), kTotal * 2 / 3);
+}
+
+TEST_F(ShardsConnections, ThoseThatNeverLogInTakeNoMoreThanAnEqualPart) {
+  Crowd("zeta", "");
+  EXPECT_EQ(cluster.Report(0).tenants.connections, kTotal / 3);
+  EXPECT_GT(Crowd("acme"), kTotal / 3);
 }
 
 }  // namespace

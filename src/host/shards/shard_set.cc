@@ -21,13 +21,19 @@ constexpr Duration kWatchPause = 250ms;
 // have long had other primaries by then, but only a new start lets the host answer for itself
 // again.
 constexpr int kStuckPauses = 1min / kWatchPause;
-constexpr std::size_t kMostSilentConnections = 32768;
 
 // What a further loop's copies start from.
 struct Beginning {
   catalog::Directory::Copy directory;
   std::vector<std::string> etcd_addresses;
   Stretch stretch;
+};
+
+// On a shard, by the main loop.
+struct Seen {
+  bool accounted = false;
+  Uptime catalog_slow_until;
+  std::uint64_t connections_gone = 0;
 };
 
 Task<bool> AfterPauses(io::Runtime& runtime, int pauses) {
@@ -58,6 +64,7 @@ struct ShardSet::Further {
   catalog::Directory directory;
   catalog::Incarnation incarnation;
   Shard shard;
+  std::uint64_t connections_given = 0;
 };
 
 ShardSet::ShardSet(const Shard::Parts& parts) : parts_(parts), main_(parts) {}
@@ -158,25 +165,26 @@ void ShardSet::ShareIncarnation() {
   }
 }
 
-// It also keeps the shard's copies of what changes without a word.
+// It also keeps up to date what each loop knows of the other, and that changes without a word.
 Task<Error> ShardSet::Watch(std::uint32_t index) {
   for (;; co_await io::Sleep(parts_.runtime, kWatchPause)) {
-    const auto look = [further = further_[index], frozen = parts_.catalog.consensus().frozen(),
-                       addresses = parts_.catalog.consensus().Addresses(),
-                       slow_until = main_.locator().slow_until(), format = parts_.runtime.format(),
-                       known = bool{accounted_[index]}] {
+    const io::Consensus& store = parts_.catalog.consensus();
+    const auto look = [further = further_[index], frozen = store.frozen(),
+                       addresses = store.Addresses(), slow_until = main_.locator().slow_until(),
+                       format = parts_.runtime.format(), known = bool{accounted_[index]}] {
+      Shard& shard = further->shard;
       further->consensus.set_frozen(frozen);
       further->consensus.set_addresses(addresses);
-      further->shard.replicas().context().runtime.set_format(format);
-      further->shard.locator().NoteSlowUntil(slow_until);
-      return std::pair(known || further->shard.replicas().Accounted(),
-                       further->shard.locator().slow_until());
+      shard.replicas().context().runtime.set_format(format);
+      shard.locator().NoteSlowUntil(slow_until);
+      return Seen{known || shard.replicas().Accounted(), shard.locator().slow_until(),
+                  further->connections_given - shard.tenants().counters().connections};
     };
     const auto answered = [&]() -> Task<bool> {
-      const auto [accounted, slow_until] =
-          co_await io::Call(loops_->main(), loops_->at(index), look);
-      accounted_[index] = accounted;
-      main_.locator().NoteSlowUntil(slow_until);
+      const Seen seen = co_await io::Call(loops_->main(), loops_->at(index), look);
+      accounted_[index] = seen.accounted;
+      main_.locator().NoteSlowUntil(seen.catalog_slow_until);
+      if (usher_) usher_->OnGone(index, seen.connections_gone);
       co_return true;
     };
     if (co_await WhenEither(answered(), AfterPauses(parts_.runtime, kStuckPauses))) continue;
@@ -202,18 +210,18 @@ Task<Result<>> ShardSet::Start() {
     io::Runtime& runtime = main_.replicas().context().runtime;
     const auto give = [this, &runtime, stalls = std::make_shared<redis::Stalls>(runtime)](
                           std::uint32_t index, std::unique_ptr<io::Stream> stream,
-                          std::string input) {
+                          std::string input, std::size_t room) {
       std::ignore = stalls->Ended();
       io::Move(loops_->main(), loops_->at(index), std::move(stream),
-               [shard = owners_[index], input = std::move(input),
+               [further = further_[index], room, input = std::move(input),
                 held_up = stalls->Uncounted(runtime.Now())](std::unique_ptr<io::Stream> moved) {
-                 shard->tenants().Admit(std::make_unique<redis::HeldUp>(std::move(moved), held_up),
-                                        input);
+                 redis::Server& tenants = further->shard.tenants();
+                 ++further->connections_given;
+                 tenants.set_descriptors(room);
+                 tenants.Admit(std::make_unique<redis::HeldUp>(std::move(moved), held_up), input);
                });
     };
-    const std::size_t descriptors = ShareOutDescriptors(options.open_file_limit).tenants;
-    usher_.emplace(main_.replicas(), give,
-                   std::min(descriptors / (further_.size() + 1), kMostSilentConnections));
+    usher_.emplace(main_.replicas(), give, ShareOutDescriptors(options.open_file_limit).tenants);
     NEAP_CO_TRY(usher_->Listen(parts_.network, options.self.client));
   }
   main_.Start();
