@@ -318,6 +318,21 @@ TEST(AClosedClientsWrite, NorIfThatPausePutsAFastClockRightAndTheLinkIsNew) {
   }
 }
 
+// Bug 32.109. It comes to its primary before the next heartbeat shows the pause.
+TEST(AClosedClientsWrite, NorIfAShortPauseEndsBeforeItsLinkIsUp) {
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    Random random(seed);
+    const Pause pause{kOutsider, Kind::kClocksStand, random.Between(0ms, 100ms),
+                      random.Between(150ms, 400ms)};
+    ExpectNewerWriteStands({.entry = kOutsider,
+                            .pauses = {pause},
+                            .patience = random.Between(505ms, 550ms),
+                            .linked = false,
+                            .latency = random.Between(20ms, 110ms),
+                            .seed = seed});
+  }
+}
+
 TEST(AClosedClientsWrite, NorIfTheOtherHostsWerePausedWithIt) {
   Story story{.entry = kOutsider, .pauses = {{kOutsider, Kind::kClocksStand, -500us, 700ms}}};
   for (const std::size_t neighbour : {4, 5}) {

@@ -58,8 +58,8 @@ bool AnyIsDue(const Clocks& clocks, Uptime asked_after, Uptime now) {
          std::ranges::any_of(
              clocks,
              [&](const auto& link) {
-               const bool alive =
-                   link->channel() != nullptr || link->down_since() + redis::kBacklog > now;
+               const bool alive = link->channel() != nullptr ||
+                                  (!link->refused() && link->down_since() + redis::kBacklog > now);
                return alive && 2 * link->least_trip() <= kClockPatience &&
                       link->sample().asked <= asked_after;
              });
@@ -118,6 +118,11 @@ Task<bool> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime
     co_await io::WaitAtMost(runtime, until - runtime.Now(), answered);
   }
   co_return !commons.links.ExpectsAnotherClock() || Heard(clocks, asked_after);
+}
+
+Task<> DateByOlderLinks(replication::Context& context, redis::Caller& caller) {
+  co_await AwaitClocks(context.commons, context.runtime.Now(), YoungUntil(caller));
+  NoteStandstill(context, caller);
 }
 
 bool Arrival::StoodStillSince() const {

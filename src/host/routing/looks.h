@@ -29,6 +29,9 @@ void NoteStandstill(const replication::Context& context, redis::Caller& caller);
 void AskClocks(replication::Commons& commons);
 // Returns true once a clock that was asked after that time has been heard, or false at the limit.
 Task<bool> AwaitClocks(replication::Commons& commons, Uptime asked_after, Uptime limit);
+// A link dates a write only from its first answer. So before a young one takes a link that may have
+// come up while it waited, older links must show whether this host stood still meanwhile.
+Task<> DateByOlderLinks(replication::Context& context, redis::Caller& caller);
 
 // The moment at which a write came to its primary.
 class Arrival {

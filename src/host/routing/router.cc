@@ -728,6 +728,11 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
     redirect = Redirect{fmt::format("{} cannot be reached", host)};
     return Result<>();
   };
+  if (batch.writes && caller != nullptr && link->channel() != nullptr &&
+      (which == Try::kLater || (link->down_since() + redis::kHeldUp > started &&
+                                link->down_since() >= caller->waiting_since()))) {
+    co_await DateByOlderLinks(context_, *caller);
+  }
   // A write or a script that met its exit would fail. A plain read can be sent again, and if that
   // finds it still leading, it has yet to hand over, and so will be there for this. Nor is a write
   // risked on a member that most likely does not lead.
