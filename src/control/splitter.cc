@@ -233,6 +233,8 @@ Task<Result<>> Splitter::BeginSplit(Whole& whole) {
     // An old child that a rebuild of all hosts has left out is void, and must give way to this one.
     child.version = first.version;
     Overrule(child, std::max(*marks.rebuilt, runtime_.WallTime()));
+    // Each rebuild that put the old one back raised both its version and the first's.
+    child.version += first.version;
   }
   NEAP_CO_LET(const auto created, co_await catalog_.CreateChild(child, first, parent));
   if (created.record.id != child.id) co_return NotNow();

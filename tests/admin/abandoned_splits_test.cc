@@ -2,6 +2,7 @@
 #include "admin/splitting.h"
 #include "admin/survivor.h"
 #include "admin/whole_view.h"
+#include "catalog/overruling.h"
 #include "catalog/splits.h"
 #include "tests/admin/lost_catalog.h"
 
@@ -96,6 +97,28 @@ TEST_P(SplitAgainTest, ItsNewChildIsNotTakenForTheOld) {
 
 INSTANTIATE_TEST_SUITE_P(IntoAnotherNumber, SplitAgainTest,
                          testing::Values(std::pair(3, 2), std::pair(2, 3), std::pair(5, 3)));
+
+// Bug 32.110.
+TEST_F(AbandonedSplitTest, ANewChildIsNewerThanAnOldOneThatRebuildsHavePutBack) {
+  LoseTheCatalog();
+  Rebuild();
+  world.RunFor(15s);
+  Kill({1, 2});
+  AskForSplit(2);
+  ASSERT_TRUE(world.RunUntil([&] { return rig.replicas(0, child).Find(child) != nullptr; }));
+  rig.Must(rig.admin().catalog().Update(child, [](Database& record) {
+    record.version += 2 * catalog::kOverruling;  // As two that accept a loss would.
+    return Result<>();
+  }));
+  world.RunFor(1s);
+  Kill({0});
+  LoseTheCatalog();
+  Start({1, 2});
+  Rebuild(/*accept_loss=*/true);
+  Start({0});
+  SplitOnceTheyAreHeard(2);
+  EXPECT_FALSE(rig.Report(0).wound_back);
+}
 
 TEST_F(AbandonedSplitTest, ANewChildTakesNothingFromTheLogOfAnOldOne) {
   AbandonBorn();
