@@ -4,6 +4,7 @@
 #   make optimized   builds build/optimized/neap, which is faster, from a profile of a training load
 #   make demo       shows a fleet through a power loss
 #   make test       runs every test; PRESET=asan or PRESET=tsan runs them under sanitizers
+#   make test-shards   runs the tests of hosts again, with three shards on each
 #   make known-issues   shows the open bugs on real processes, as root; each test is expected to fail
 #   make soak       the long checks: end to end when optimized and under each sanitizer, all of clang-tidy, and 3,000 seeds
 #   make faults     checks the promises while real processes fail; FAULTS='--seeds 1 2 --for 300'
@@ -32,6 +33,7 @@ SINCE ?= $(LAST_RELEASE)
 SEEDS ?= $(shell first=$$(( 0x$$(git rev-parse --short=6 HEAD) * 10000 )); echo $$first..$$(( first + 2999 )))
 # Which of the end-to-end tests to run, as pytest's -m has it.
 MARKS ?= $(if $(filter release,$(PRESET)),,not release_only)
+E2E := tests/e2e
 
 # Holds the program that they test.
 TESTED := $(BUILD)
@@ -43,7 +45,7 @@ THREADED := --label-regex '^(os|objects)$$'
 THREADED_TARGETS := --target os_test objects_test neap neap-load neap-fleet neap-garbling audit detour later
 TEST_HELPERS := neap-load neap-fleet neap-garbling audit libdetour.so liblater.so
 
-.PHONY: neap configure optimized demo test test-programs test-parts test-processes test-optimized soak known-issues faults promises bench lint style tidy package clean
+.PHONY: neap configure optimized demo test test-programs test-parts test-processes test-shards test-optimized soak known-issues faults promises bench lint style tidy package clean
 
 neap: configure
 	cmake --build $(BUILD) -j $(JOBS) --target neap
@@ -88,7 +90,13 @@ test-parts: test-programs
 
 test-processes: test-programs
 	PATH="$(NODE)/bin:$$PATH:$(SERVERS)/bin" NEAP=$(CURDIR)/$(TESTED)/neap \
-	  $(PYTHON) -m pytest -n $(CLUSTERS) tests/e2e -m '$(MARKS)'
+	  $(PYTHON) -m pytest -n $(CLUSTERS) $(E2E) -m '$(MARKS)'
+
+test-shards: test-programs
+	NEAP_TEST_SHARDS=3 ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress \
+	  --no-tests=error --label-regex '^(host|admin)$$' \
+	  --exclude-regex "$$(grep '^^' tests/host/one_shard_only.txt | paste -sd '|')"
+	NEAP_SHARDS=3 $(MAKE) test-processes E2E='tests/e2e/test_databases.py tests/e2e/test_purge.py'
 
 # The tests look for their own programs beside it.
 test-optimized: test-programs optimized
@@ -97,6 +105,7 @@ test-optimized: test-programs optimized
 
 soak: test-programs
 	$(BUILD)/torture --seeds $(SEEDS) --jobs $(JOBS)
+	$(BUILD)/torture --seeds $(SEEDS) --jobs $(JOBS) --shards 4
 	NEAP=$(BUILD)/neap $(PYTHON) -m pytest tests/known_issues -m under_load
 	$(MAKE) tidy SINCE=
 	$(MAKE) test-optimized

@@ -1,5 +1,6 @@
 // What logins at a host that has never heard of their databases cost it in connections. A client
 // that is refused goes on to the next host, so in a large fleet every retry is such a login.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/host/cluster.h"
@@ -15,7 +16,8 @@ class FirstVisits : public testing::Test {
   static constexpr std::size_t kController = kHosts - 2;
   static constexpr std::size_t kVisited = kHosts - 1;
 
-  FirstVisits() {
+  explicit FirstVisits(std::uint32_t shards = Cluster::DefaultShards())
+      : cluster(kHosts, 1, shards) {
     const catalog::Database like = cluster.Record();
     NEAP_CHECK(world.Run(ForEach(kDatabases, kDatabases, [&](std::size_t i) -> Task<Result<>> {
       catalog::Database record{.id = DbId{2 + i},
@@ -49,7 +51,7 @@ class FirstVisits : public testing::Test {
   }
   std::uint64_t dials() { return cluster.machine(kVisited).network().dials(); }
 
-  Cluster cluster{kHosts};
+  Cluster cluster;
   sim::World& world = cluster.world();
   catalog::Catalog catalog{cluster.worker().runtime(), cluster.worker().consensus()};
 };
@@ -109,6 +111,17 @@ TEST_F(FirstVisits, ACatalogThatIsKnownToBeSlowIsNotGivenUp) {
   const std::uint64_t before = dials();
   EXPECT_EQ(Visit(1, 1), 1U);
   EXPECT_LT(dials() - before, 10U);
+}
+
+class FirstVisitsToShards : public FirstVisits {
+ protected:
+  FirstVisitsToShards() : FirstVisits(3) {}
+};
+
+TEST_F(FirstVisitsToShards, ShouldDialOnlyThePrimariesToo) {
+  const std::uint64_t before = dials();
+  EXPECT_EQ(Visit(0, kDatabases), kDatabases);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(dials() - before, kDatabases) << "bug 32.105", "bug 32.105");
 }
 
 }  // namespace
