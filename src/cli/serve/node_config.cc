@@ -235,9 +235,9 @@ void AddNodeFlags(CLI::App& command, std::string_view role, NodeConfig& config) 
         ->type_name("N")
         ->check(CLI::Range(1, 1024).description(""))
         ->envname("NEAP_CORES");
-    // Lets writes use that many cores. It is off until shards have passed the fault run and the
-    // audit. Turn it on where one loop is full of the writes of many databases. See
-    // journal/shards.md.
+    // Lets writes use that many cores. It is off since each request then costs more processor
+    // time, and shards have bugs of their own. Turn it on where one loop is full of the writes of
+    // many databases, and cores are idle. See journal/shards.md.
     command
         .add_option("--shards", config.shards,
                     "Experimental: the threads that own its databases (default: 1)")
