@@ -169,6 +169,11 @@ Task<Result<Instant>> ProofOfPresent::Try() {
   Result<> whole = routes.map([](const archive::Routes&) {});
   if (routes && (routes->short_of_it || routes->moment != present))
     whole = Fail(ErrorKind::kDamaged, "the newest object is missing from {}", vault_.Url());
+  // The earlier snapshot of such a route leaves the window sooner than the present does.
+  for (std::size_t i = 0; whole && i < routes->partitions.size(); ++i) {
+    if (const std::string& damage = routes->partitions[i].passed_over; !damage.empty())
+      whole = Fail(ErrorKind::kDamaged, "{}", damage);
+  }
   if (whole) whole = co_await read_back_.Check(*routes);
   if (whole) co_return present;
   const Error& error = whole.error();

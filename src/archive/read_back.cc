@@ -32,10 +32,12 @@ Task<Result<>> ReadBack::Check(const Route& route) {
   Reader reader(vault_, route, {});
   const std::string folder = vault_.UrlOf(route.db) + "/";
   const std::vector<FileInfo> files = engine::Files(route.snapshot.image.manifest);
-  NEAP_CO_TRY(co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
+  const Result<> read = co_await ForEach(files.size(), kFilesAtOnce, [&](std::size_t i) {
     return Once(folder + ToString(PartName{route.snapshot.stamps[i], files[i].id}), files_,
                 route.begins, [&reader, file = files[i]] { return reader.Check(file); });
-  }));
+  });
+  if (!read && read.error().kind == ErrorKind::kDamaged) unusable_.emplace(route.db, route.begins);
+  NEAP_CO_TRY(read);
   if (route.log.empty()) co_return {};
   outcomes_[folder + ToString(route.log.back())] = {};
   co_return co_await ForEach(route.log.size(), kSegmentsAtOnce, [&](std::size_t i) {
@@ -50,6 +52,7 @@ Task<Result<>> ReadBack::Check(const Route& route) {
 
 void ReadBack::ForgetDamage() {
   std::erase_if(outcomes_, [](const auto& entry) { return !entry.second; });
+  unusable_.clear();
 }
 
 Task<Result<Routes>> ReadBack::FindLatestWhole(DbId db, std::string name) {
@@ -65,14 +68,18 @@ Task<Result<Routes>> ReadBack::FindLatestWhole(DbId db, std::string name) {
   Instant before = Instant::max();
   for (const Instant moment : std::views::reverse(moments)) {
     if (moment >= before) continue;
-    Result<Routes> routes = co_await FindRoutes(vault_, db, name, moment);
-    Result<> whole = routes.map([](const Routes&) {});
-    if (whole) whole = co_await Check(*routes);
-    if (whole) co_return routes;
-    if (whole.error().kind != ErrorKind::kDamaged && whole.error().kind != ErrorKind::kNotFound)
-      co_return Failure(whole.error());
-    if (routes) before = damaged_from_;
-    on_read_();
+    // An earlier snapshot's log may lead past one that proves to be unusable.
+    for (bool again = true; again; on_read_()) {
+      const std::size_t known = unusable_.size();
+      Result<Routes> routes = co_await FindRoutes(vault_, db, name, moment, unusable_);
+      Result<> whole = routes.map([](const Routes&) {});
+      if (whole) whole = co_await Check(*routes);
+      if (whole) co_return routes;
+      if (whole.error().kind != ErrorKind::kDamaged && whole.error().kind != ErrorKind::kNotFound)
+        co_return Failure(whole.error());
+      if (routes) before = damaged_from_;
+      again = unusable_.size() > known;
+    }
   }
   co_return Fail(ErrorKind::kNotFound, "no moment of '{}' is whole", name);
 }

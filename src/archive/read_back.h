@@ -33,6 +33,7 @@ class ReadBack {
   std::function<void()> on_read_;
   std::map<std::string, Result<>> outcomes_;
   Instant damaged_from_ = Instant::max();  // Up to the moment that was last checked.
+  Snapshots unusable_;                     // Those with a file that is missing or wrong.
   Semaphore files_{kFilesAtOnce};
   Semaphore segments_{kSegmentsAtOnce};
 };

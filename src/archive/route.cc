@@ -13,11 +13,17 @@ namespace {
 // By this much a mark may be later than `every`, before the time without one counts as a gap.
 constexpr Duration kMarkSlack = 200ms;
 
+// That says nothing of what it holds.
+bool StoreFailed(const Error& error) {
+  return error.kind != ErrorKind::kDamaged && error.kind != ErrorKind::kNotFound;
+}
+
 // One folder's listing.
 class Finder {
  public:
-  Finder(const Vault& vault, DbId db, std::string_view name, Contents contents)
-      : vault_(vault), db_(db), name_(name), contents_(std::move(contents)) {}
+  Finder(const Vault& vault, DbId db, std::string_view name, Contents contents,
+         const Snapshots& unusable)
+      : vault_(vault), db_(db), name_(name), contents_(std::move(contents)), unusable_(unusable) {}
 
   // The log may lead on past a damaged snapshot, as it does past one that is missing.
   Task<Result<Routes>> To(Instant at) {
@@ -27,7 +33,7 @@ class Finder {
     while (damaged_) {
       std::erase(contents_.snapshots, *damaged_);
       Result<Routes> longer = co_await FromLastSnapshot(at);
-      if (longer && longer->moment >= end) co_return longer;
+      if (longer ? longer->moment >= end : StoreFailed(longer.error())) co_return longer;
     }
     co_return direct;
   }
@@ -62,6 +68,17 @@ class Finder {
   }
 
   Task<Result<Route>> To(replication::Position to) {
+    const Result<Route> direct = co_await FromLastSnapshot(to);
+    while (damaged_) {
+      std::erase(contents_.snapshots, *damaged_);
+      Result<Route> longer = co_await FromLastSnapshot(to);
+      if (longer || StoreFailed(longer.error())) co_return longer;
+    }
+    co_return direct;
+  }
+
+  Task<Result<Route>> FromLastSnapshot(replication::Position to) {
+    damaged_.reset();
     const SnapshotName* const base = Last([to](auto& one) { return one.stamp.position <= to; });
     std::vector<SegmentName> log;
     if (base != nullptr && base->stamp.position < to) log = LogAfter(contents_, *base);
@@ -133,8 +150,14 @@ class Finder {
 
   Task<Result<Route>> Describe(SnapshotName base, std::vector<SegmentName> log) {
     Route route{.db = db_, .begins = base.moment, .log = std::move(log)};
-    Result<Snapshot> snapshot = co_await vault_.GetSnapshot(db_, base);
-    if (!snapshot && snapshot.error().kind == ErrorKind::kDamaged) damaged_ = base;
+    route.passed_over = damage_;
+    Result<Snapshot> snapshot =
+        Fail(ErrorKind::kDamaged, "a file of {} is missing or damaged", ToString(base));
+    if (!unusable_.contains({db_, base.moment})) snapshot = co_await vault_.GetSnapshot(db_, base);
+    if (!snapshot && snapshot.error().kind == ErrorKind::kDamaged) {
+      damaged_ = base;
+      damage_ = snapshot.error().message;
+    }
     NEAP_CO_LET(route.snapshot, std::move(snapshot));
     route.record = route.snapshot.record;
     route.slots = CountSlots(route.snapshot.image.manifest, route.record);
@@ -149,7 +172,9 @@ class Finder {
   DbId db_;
   std::string_view name_;
   Contents contents_;
+  const Snapshots& unusable_;
   std::optional<SnapshotName> damaged_;  // The one that the last try failed at.
+  std::string damage_;
 };
 
 // A mark stands for any time up to `every` after it, whatever was written.
@@ -164,7 +189,8 @@ Failure GapInMarks(std::string_view name, Instant at, MarkName last) {
 }
 
 Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view name, MarkName chosen,
-                                const MarkName* next, std::optional<Instant> at) {
+                                const MarkName* next, std::optional<Instant> at,
+                                const Snapshots& unusable) {
   NEAP_CO_LET(const Mark mark, co_await vault.GetMark(db, chosen));
   const Instant least = LeastFor(vault, at);
   // Nothing dates what a new partition wrote before its first snapshot.
@@ -179,7 +205,7 @@ Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view na
   const auto find = [&](std::size_t i) -> Task<Result<>> {
     const auto [id, position] = mark.partitions[i];
     NEAP_CO_LET(Contents contents, co_await vault.List(id));
-    Finder finder(vault, id, name, std::move(contents));
+    Finder finder(vault, id, name, std::move(contents), unusable);
     bool stale = least > chosen.moment && finder.MayHaveChanged(position, least);
     if (!stale) {
       NEAP_CO_LET(routes.partitions[i], co_await finder.To(position));
@@ -202,17 +228,17 @@ Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view na
 }  // namespace
 
 Task<Result<Routes>> FindRoutes(const Vault& vault, DbId db, std::string name,
-                                std::optional<Instant> at) {
+                                std::optional<Instant> at, Snapshots unusable) {
   NEAP_CO_LET(const Contents marks, co_await vault.ListMarks(db));
   for (const MarkName& mark : std::views::reverse(marks.marks)) {
     if (mark.moment > at.value_or(Instant::max())) continue;
     const MarkName* const next = mark == marks.marks.back() ? nullptr : &mark + 1;
-    NEAP_CO_LET(Routes routes, co_await FindMarked(vault, db, name, mark, next, at));
+    NEAP_CO_LET(Routes routes, co_await FindMarked(vault, db, name, mark, next, at, unusable));
     routes.short_of_it = at > mark.moment && next == nullptr;
     co_return routes;
   }
   NEAP_CO_LET(Contents contents, co_await vault.List(db));
-  Finder finder(vault, db, name, std::move(contents));
+  Finder finder(vault, db, name, std::move(contents), unusable);
   // From a split until the first mark, this folder has only a part of the database.
   for (std::optional time = at.value_or(Instant::max()); time;) {
     NEAP_CO_LET(Routes routes, co_await finder.To(*time));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "archive/vault.h"
@@ -18,6 +19,7 @@ struct Route {
   std::optional<replication::Position> through;
   catalog::Database record;  // The latest that these objects have.
   std::size_t slots = 0;     // Likewise.
+  std::string passed_over;   // What is wrong with a later snapshot, if it does without one.
 };
 
 struct Routes {
@@ -29,9 +31,12 @@ struct Routes {
   bool short_of_it = false;
 };
 
+// Each by its partition and its moment.
+using Snapshots = std::set<std::pair<DbId, Instant>>;
+
 // To that time of day, or else to the newest moment. `name` is for errors. A time in a gap of the
-// log, or before the window, is kNotFound.
+// log, or before the window, is kNotFound. The `unusable` snapshots count as damaged.
 Task<Result<Routes>> FindRoutes(const Vault& vault, DbId db, std::string name,
-                                std::optional<Instant> at);
+                                std::optional<Instant> at, Snapshots unusable = {});
 
 }  // namespace neap::archive

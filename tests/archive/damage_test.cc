@@ -27,8 +27,9 @@ void PrintTo(const Harm& harm, std::ostream* out) {
 
 // The present of acme is a snapshot, its files, and three segments.
 struct Chain : Rig {
-  Chain() {
+  explicit Chain(std::uint32_t partitions = 1) {
     RewriteSeldom();
+    if (partitions > 1) Must(admin::ChangePartitions(admin(), "acme", {.count = partitions}));
     Fill(3, kKeys, "first");
     NEAP_CHECK(TurnOn());
     Must(admin::SetArchive(admin(), {.keep = 1000h}));
@@ -353,9 +354,27 @@ TEST_P(HarmedArchiveOfALostSite, GivesTheLatestMomentThatIsWholeOnlyByConsent) {
   ASSERT_TRUE(accepted.moment) << accepted.moment.error().message;
   EXPECT_THAT(accepted.caution, HasSubstr(GetParam().lost ? "is missing" : "is damaged"));
   rig.ExpectFilled(3, Rig::kKeys, "first");
-  // Bug 31.162: the log leads past a damaged snapshot.
-  const std::map<std::string, std::string> left{{"file", "(nil)"}, {"log", "1"}, {"snapshot", "3"}};
+  // Bugs 31.162 and 32.1: the log leads past a damaged snapshot, and past a damaged file of one.
+  const std::map<std::string, std::string> left{{"file", "3"}, {"log", "1"}, {"snapshot", "3"}};
   EXPECT_EQ(rig.Do(3, {"GET", "count"}), left.at(GetParam().kind));
+}
+
+// Bugs 31.230 and 32.1.
+TEST_P(HarmedArchiveOfALostSite, LeadsPastAPartitionsSnapshotToo) {
+  if (GetParam().kind == "log") return;
+  std::map<std::string, Bytes> objects;
+  {
+    Chain lost(/*partitions=*/2);
+    lost.Inflict(GetParam());
+    objects = lost.bucket.objects;
+  }
+  Rig rig;
+  rig.bucket.objects = objects;
+  rig.Must(admin::DropDatabase(rig.admin(), Rig::kDb));
+  const admin::SiteRestore request{.store = {"s3://bucket"}, .key = Rig::kKey, .accept_loss = true};
+  rig.Must(admin::RestoreSite(rig.admin(), rig.StoresOf(rig.desk()), request));
+  rig.ExpectFilled(3, Rig::kKeys, "first");
+  EXPECT_EQ(rig.Do(3, {"GET", "count"}), "3");
 }
 
 }  // namespace

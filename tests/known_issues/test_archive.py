@@ -23,45 +23,6 @@ def start(c, *words):
     )
 
 
-@open_bug("31.230", every_time=False)
-def test_a_site_with_partitions_is_not_restored_past_a_damaged_snapshot():
-    """The site is lost. The newest snapshot of one of two partitions has a flipped bit, beside
-    a sound older snapshot and a whole log. CONTROL=1 deletes that object instead. PARTS=1 has
-    no partitions."""
-    s, parts = (Store(), os.environ.get("PARTS", "2"))
-    with Cluster(interval="20m", workers=1) as c:
-        c.create("acme", flags=("--partitions", parts) if parts != "1" else ())
-        data = c.fill("acme", 300)
-        s.attach(c, "--every", "1s")
-        caught_up(c, "acme")
-        time.sleep(1)
-        data |= c.fill("acme", 10, prefix="a")
-        time.sleep(1.5)
-        c.neap("db", "purge", "acme", "--wait")
-        time.sleep(3)
-        caught_up(c, "acme")
-        data |= c.fill("acme", 500, prefix="b")
-        time.sleep(2.5)
-        caught_up(c, "acme")
-        c.kill(*c.names())
-        key = [k for k in s.objects if "/snapshot-" in k][-1]
-        body, tag = s.objects.pop(key)
-        if not CONTROL:
-            s.objects[key] = (body[:-1] + bytes([body[-1] ^ 1]), tag)
-        with Cluster(workers=1) as new:
-            done = new.neap(
-                "archive", "restore", "--all", "--accept-loss", "--from", *s.place(c), check=False
-            )
-            print(done.stdout, done.stderr)
-            assert not done.returncode, "--accept-loss restores nothing: " + done.stderr[-90:]
-            got = dict(zip(data, new.ask("acme", [("GET", k) for k in data])))
-            right = sum((got[k] == v for k, v in data.items()))
-            assert right == len(
-                data
-            ), f"--accept-loss gave {right} keys, though the store has all {len(data)}"
-            return f"{right} keys"
-
-
 @open_bug("31.231", every_time=False)
 def test_the_writers_of_a_second_killed_rewind_wait_for_too_long():
     """Two commands (HOW=rewind or drop) on databases with the same primary are killed while
