@@ -27,5 +27,5 @@ The tests are `AbandonedSplitTest.TheControllerOverrulesNoChildOfAHostThatIsUnhe
 
 **The cost.** After `catalog rebuild --accept-loss`, splits wait until a rebuild has heard those hosts, or `host remove --wiped`. So do slots that a parent had ceded to a child which only those hosts knew.
 
-**What is left.** 31.191: if the lost split was cut off after its cession, a split into another number leaves keys unreadable. It was seen before the last fix, which now needs a rebuild first, and has not been tried since.
+**What is left.** [31.191](bugs/31.191-slots-ceded-to-a-child-that-never-began.md) was fixed later.
 By reading, a child can also be stuck if the catalog is lost after its parent has let go, and before any host has stored that it began.

@@ -41,8 +41,8 @@ Abandoned WasAbandoned(const Survey& survey, const Database& stray) {
     if (record.id == WholeId(stray)) unmapped = !SendsSlotsTo(record, number);
     if (ServesSlotsOf(view, stray)) {
       answer = Abandoned::kYes;
-    } else if (!view.serving() && WasOverruled(record) && HasBegun(stray) &&
-               ListsSlotsOf(record, stray)) {
+    } else if (!view.serving() && ListsSlotsOf(record, stray) &&
+               (HasBegun(stray) ? WasOverruled(record) : !record.partition)) {
       answer = std::max(answer, Abandoned::kPerhaps);
     }
   }
@@ -61,7 +61,7 @@ Task<Result<>> CheckNoChildIsMissed(Cluster& cluster, Database first) {
   }
   for (const DatabaseView& view : survey.databases) {
     const Database& child = view.record;
-    if (view.in_catalog || WholeId(child) != first.id || !HasBegun(child) ||
+    if (view.in_catalog || WholeId(child) != first.id ||
         WasAbandoned(survey, child) == Abandoned::kYes) {
       continue;
     }

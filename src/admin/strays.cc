@@ -167,9 +167,10 @@ bool Strays::ParentAwaits(const catalog::Database& child) const {
   if (!id) return false;
   const auto parent =
       std::ranges::find(survey_.databases, *id, [](const auto& view) { return view.record.id; });
+  // A rebuild may have put the parent back as the ordinary database that it was before.
   return parent != survey_.databases.end() && !parent->record.dropped &&
-         parent->record.settings.first_slots.value_or(SlotSet{}).Includes(
-             child.settings.first_slots.value_or(SlotSet::All())) &&
+         parent->record.settings.first_slots.value_or(SlotSet::All())
+             .Includes(child.settings.first_slots.value_or(SlotSet::All())) &&
          (parent->in_catalog || Judge(*parent).kind != kDisowned);
 }
 

@@ -1,5 +1,6 @@
 // Hosts come back with the child of a split that a rebuild of the catalog did without.
 #include "admin/splitting.h"
+#include "admin/strays.h"
 #include "admin/survivor.h"
 #include "admin/whole_view.h"
 #include "catalog/splits.h"
@@ -155,6 +156,53 @@ TEST_F(AbandonedSplitTest, AChildThatAloneHasItsKeysIsPutBackAndNotReplaced) {
               HasSubstr("catalog rebuild"));
   EXPECT_THAT(Rebuild().frozen, IsEmpty());
   rig.ExpectFilled(3, Rig::kKeys, "first");
+}
+
+class CededTest : public SplitAgainTest {
+ protected:
+  // The parent has given up the slots, and only the hosts that the rebuild does without know that.
+  void MissCeded(std::uint32_t count) {
+    Kill({2});
+    world.RunFor(5s);
+    AskForSplit(count);
+    ASSERT_TRUE(world.RunUntil(
+        [&] { return rig.replica(0).store().history().manifest().cession.has_value(); }));
+    world.consensus().SetDown(true);
+    world.RunFor(2s);
+    Kill({0, 1});
+    world.consensus().Wipe();
+    world.consensus().SetDown(false);
+    Start({2});
+    Rebuild(/*accept_loss=*/true);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IntoAnotherNumber, CededTest,
+                         testing::Values(std::pair(3, 2), std::pair(2, 3)));
+
+// Bug 31.191.
+TEST_P(CededTest, ItsChildIsPutBackThoughItNeverBegan) {
+  const auto [before, after] = GetParam();
+  MissCeded(before);
+  Start({0, 1});
+  SplitOnceTheyAreHeard(after);
+  rig.ExpectFilled(3, Rig::kKeys, "first");
+  rig.Fill(3, Rig::kKeys, "second");
+  ExpectAllThere(after);
+}
+
+TEST_P(CededTest, AndIsNotSetAsideWhileItsParentIsNotServing) {
+  MissCeded(GetParam().first);
+  Start({0, 1});
+  const Survey survey = world.Run(SurveyFleet(Operator()));
+  Survey stopped = survey;
+  for (DatabaseView& view : stopped.databases) {
+    if (view.in_catalog) view.replicas.clear();
+  }
+  for (const Survey& each : {survey, stopped}) {
+    ASSERT_EQ(each.databases.size(), 2);
+    EXPECT_FALSE(Strays(each).SetAside(each.databases.back()));
+  }
 }
 
 // Bug 31.43.
