@@ -7,6 +7,7 @@
 #include "admin/verify.h"
 #include "admin/waiting.h"
 #include "base/units.h"
+#include "host/copies/shared_files.h"
 #include "host/custody/files_folder.h"
 #include "purge/former_folders.h"
 
@@ -138,6 +139,14 @@ Task<Result<std::vector<FileId>>> FindLostFiles(Cluster& cluster, std::string na
 Task<Result<SalvageReport>> SalvageFiles(Cluster& cluster, std::string name,
                                          std::vector<FileId> files) {
   NEAP_CO_LET(const Partitions partitions, co_await FindPartitions(cluster, std::move(name)));
+  // A partition that gives a file up takes its copies from those that share it.
+  if (partitions.size() > 1 && !files.empty() && cluster.runtime().format() >= Format::kV7) {
+    for (const catalog::Database& record : partitions) {
+      const NodeName& primary = record.config.primary;
+      NEAP_CO_TRY(co_await WhileAlive(
+          cluster, primary, cluster.Call(primary, host::MendFiles{record.id, files}, kLongCall)));
+    }
+  }
   SalvageReport total;
   for (const catalog::Database& record : partitions) {
     NEAP_CO_TRY(co_await SalvagePartition(cluster, record.id, files, total));

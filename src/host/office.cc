@@ -10,10 +10,10 @@
 #include "collections/salvaging.h"
 #include "host/copies/image_clock.h"
 #include "host/copies/images.h"
+#include "host/copies/shared_files.h"
 #include "host/custody/files_folder.h"
 #include "host/health/reach.h"
 #include "host/reports/figures.h"
-#include "table/mending.h"
 
 namespace neap::host {
 namespace {
@@ -167,6 +167,10 @@ void Office::AnswerEach(rpc::Handlers& handlers) {
 void Office::Serve(rpc::Handlers& handlers) {
   AnswerEach<DescribeReplicas, Forecast, FindDatabase, Scour, Verify, Salvage>(handlers);
   AnswerEach<PrepareForFormat, DescribePreparation, ImportFrom>(handlers);
+  handlers.On<MendFiles>([this](rpc::Channel&, MendFiles request) -> Task<Result<rpc::Done>> {
+    NEAP_CO_LET(std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
+    co_return co_await MendEach(std::move(replica), std::move(request.files));
+  });
   handlers.On<ListSlices>([this](rpc::Channel&, ListSlices) { return ListFamilies(replicas_); });
   handlers.On<CheckReach>(
       [this](rpc::Channel&, CheckReach request) { return TryReach(context_, std::move(request)); });
@@ -259,10 +263,7 @@ Task<Result<Verified>> Office::Answer(Verify request) {
 
 Task<Result<engine::Salvaged>> Office::Answer(Salvage request) {
   NEAP_CO_LET(const std::shared_ptr<Replica> replica, RequireAtHand(replicas_, request.id));
-  const auto mend = [&](FileInfo file) {
-    return table::Mend(context_.runtime, replica->context().files, request.id, file,
-                       replica->store().holdings().Keepers(), files::Mending::kBest);
-  };
+  const auto mend = [&](FileInfo file) { return MendFromAllCopies(replica, file); };
   engine::Salvaged salvaged;
   const auto salvage = [&](engine::Engine& engine) -> Task<Result<>> {
     const Semaphore::Permit turn = co_await AwaitTurnToSalvage(request.id);

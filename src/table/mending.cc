@@ -245,10 +245,13 @@ Task<Result<>> PutTogether(io::Runtime& runtime, FileInfo info, files::Mending m
 
 Task<Result<files::FileRef>> Mend(io::Runtime& runtime, files::FileStore& store, DbId db,
                                   FileInfo info, std::vector<Address> peers, files::Mending mending,
-                                  files::ErrandRef errand) {
-  return store.Mend(db, info, std::move(peers), mending,
-                    std::bind_front(PutTogether, std::ref(runtime), info, mending),
-                    std::move(errand));
+                                  files::ErrandRef errand, std::vector<files::Remains> others) {
+  auto mender = [&runtime, info, mending, others = std::move(others)](
+                    std::vector<files::Remains> copies, files::FileWriter& writer) {
+    copies.insert(copies.end(), others.begin(), others.end());
+    return PutTogether(runtime, info, mending, std::move(copies), writer);
+  };
+  return store.Mend(db, info, std::move(peers), mending, std::move(mender), std::move(errand));
 }
 
 }  // namespace neap::table

@@ -11,9 +11,10 @@
 
 namespace neap::table {
 
-// See files::FileStore::Mend.
+// See files::FileStore::Mend. `others` are copies besides those of the peers.
 Task<Result<files::FileRef>> Mend(io::Runtime& runtime, files::FileStore& store, DbId db,
                                   FileInfo info, std::vector<Address> peers, files::Mending mending,
-                                  files::ErrandRef errand = nullptr);
+                                  files::ErrandRef errand = nullptr,
+                                  std::vector<files::Remains> others = {});
 
 }  // namespace neap::table

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/splitting.h"
 #include "admin/verify.h"
 #include "host/custody/files_folder.h"
 #include "tests/admin/rig.h"
@@ -108,6 +109,84 @@ TEST_F(Salvage, KeepsTheSoundBlocksOnEveryReplica) {
   EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, lost.size());
   for (const auto& [key, value] : expected) EXPECT_EQ(rig_.Do(0, {"GET", key}), value) << key;
   EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
+// Both partitions have the one large file. They have no host in common.
+class SalvageAfterASplit : public Salvage {
+ protected:
+  static constexpr std::size_t kKeys = 1000;
+  const std::string value_ = std::string(300, 'w');
+
+  SalvageAfterASplit() {
+    rig_.Fill(0, kKeys, value_);
+    rig_.Must(PurgeDatabase(rig_.admin(), "acme", true));
+    rig_.Must(rig_.admin().catalog().SetPoolPaused(true));
+    rig_.Must(ChangePartitions(rig_.admin(), "acme", {.count = 2}));
+    rig_.Must(rig_.admin().Update(catalog::PartitionId(Rig::kDb, 1), [](catalog::Database& record) {
+      record.wanted = {"host-3", "host-4"};
+      return Result<>();
+    }));
+    rig_.world().RunFor(5min);
+  }
+
+  void Damage(std::initializer_list<std::size_t> hosts, std::size_t offset) {
+    for (const std::size_t host : hosts) {
+      sim::Disk& disk = rig_.machine(host).disk();
+      for (const std::string& path : disk.Paths()) {
+        if (!path.starts_with("files/") || disk.Contents(path).size() < 250'000) continue;
+        for (std::size_t at = 0; at < 64; ++at) disk.FlipBit(path, offset + at);
+      }
+    }
+  }
+
+  std::vector<FileId> Lost() {
+    rig_.RestartEverything();
+    rig_.world().RunFor(20s);
+    rig_.Reconnect();
+    return rig_.Must(FindLostFiles(rig_.admin(), "acme"));
+  }
+
+  std::size_t CountKept() {
+    std::size_t kept = 0;
+    for (std::size_t i = 0; i < kKeys; ++i)
+      kept += rig_.Do(0, {"GET", fmt::format("key-{}", i)}) != "(nil)" ? 1 : 0;
+    return kept;
+  }
+};
+
+// Bug 30.174.
+TEST_F(SalvageAfterASplit, GivesUpNothingThatTheOtherPartitionHas) {
+  Damage({0, 1, 2}, 100'000);
+  const std::vector<FileId> lost = Lost();
+  ASSERT_FALSE(lost.empty());
+  EXPECT_EQ(rig_.Must(SalvageFiles(rig_.admin(), "acme", lost)).files, 0);
+  rig_.ExpectFilled(0, kKeys, value_);
+  rig_.world().RunFor(1min);
+  EXPECT_THAT(rig_.Must(VerifyDatabase(rig_.admin(), "acme")).problems, testing::IsEmpty());
+}
+
+TEST_F(SalvageAfterASplit, WaitsForTheOtherPartitionsHosts) {
+  Damage({0, 1, 2, 3}, 100'000);
+  const std::vector<FileId> lost = rig_.Must(FindLostFiles(rig_.admin(), "acme:0"));
+  rig_.machine(4).LosePower();
+  const auto report = rig_.world().Run(SalvageFiles(rig_.admin(), "acme:0", lost));
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("host-4"));
+}
+
+TEST_F(SalvageAfterASplit, KeepsForTheSecondWhatOnlyTheFirstHad) {
+  Damage({0, 1, 2, 3, 4}, 100'000);
+  const auto count_failing = [&] {
+    std::size_t failing = 0;
+    for (std::size_t i = 0; i < kKeys; ++i)
+      failing += rig_.Do(0, {"GET", fmt::format("key-{}", i)}).starts_with('-') ? 1 : 0;
+    return failing;
+  };
+  std::ignore = Lost();
+  const std::size_t doomed = count_failing();
+  Damage({3, 4}, 200'000);
+  rig_.Must(SalvageFiles(rig_.admin(), "acme", Lost()));
+  EXPECT_EQ(CountKept(), kKeys - doomed);
 }
 
 TEST_F(Salvage, CountsTheMembersThatGoWithAKey) {

@@ -211,68 +211,6 @@ def test_a_backup_from_after_a_split_fills_the_disks_and_is_not_restored():
         return figures
 
 
-@open_bug("30.174")
-def test_a_salvage_gives_up_keys_that_another_partition_has_in_a_sound_copy_of_the_file():
-    """After a split, and before a rewrite, both partitions have the same file, and balancing
-    puts them on different hosts. One block of it is damaged on each of the first partition's
-    replicas. `db salvage` "keeps every block that any replica has sound" (docs/commands.md),
-    and three running hosts have that very file sound, under the other partition's name. It
-    gives the keys up for good. With CONTROL=1 one of the first partition's own copies is left
-    sound.
-
-    Cause: LostFilesOf, in admin/salvage.cc, and the repair of a file ask only for the
-    partition's own copies, though a shared file keeps its id and checksum."""
-    with Rig(hosts=6, interval="20m") as c:
-        c.create("acme")
-        data = c.fill("acme", 1000)
-        c.flush("acme")
-        c.neap("pool", "pause")
-        c.neap("db", "set", "acme", "--partitions", 2, "--yes")
-        prefix = c.show("acme")["id"] + "-"
-
-        def copies():
-            paths = [
-                path
-                for host in c.names("host")
-                for path, size in files(c.folder(host) + "/files").items()
-                if size > 150000
-            ]
-            own = [path for path in paths if os.path.basename(path).startswith(prefix)]
-            apart = [path for path in paths if path not in own and os.stat(path).st_nlink == 1]
-            return len(own) == 3 and apart and (own, apart)
-
-        if not within(5, copies):
-            c.neap(
-                "db",
-                "move",
-                "acme:1",
-                "--to",
-                next(
-                    (host for host in c.names("host") if host not in c.show("acme:0")["replicas"])
-                ),
-            )
-        time.sleep(5)
-        given((found := within(20, copies)), "the partitions are not apart")
-        own, apart = found
-        given(
-            open(own[0], "rb").read() == open(apart[0], "rb").read(), "they do not share the file"
-        )
-        for path in own[CONTROL:]:
-            with open(path, "r+b") as file:
-                file.seek(100000)
-                file.write(b"\xff" * 64)
-        c.neap("db", "verify", "acme", check=False)
-        time.sleep(2)
-        done = c.neap("db", "salvage", "acme", "--yes", check=False)
-        if done.returncode:
-            return "it refuses: " + said(done)
-        kept = c.kept("acme", data)
-        assert kept == len(data), (
-            f"{kept} of {len(data)} keys are left, with sound copies of the file on"
-            f" {len(apart)} hosts: {said(done)}"
-        )
-
-
 @pytest.mark.under_load
 @open_bug("30.91", every_time=False)
 def test_a_partitioned_tenant_fills_the_disks_and_its_small_neighbours_are_refused():

@@ -8,6 +8,7 @@
 #include "feed/api.h"
 #include "host/api.h"
 #include "host/copies/barrier.h"
+#include "host/copies/shared_files.h"
 #include "host/copies/splits.h"
 #include "host/reports/slices.h"
 #include "host/reports/slot_samples.h"
@@ -141,7 +142,7 @@ Table MakeTable() {
           MeasureReplica, SampleSlots, FindOutcome>(table, kAlone);
   ToOwner<archive::CatchUp, archive::CompareMark, archive::HoldWrites, archive::ReleaseWrites,
           feed::Relay, feed::Inquire, feed::Seal>(table, kAlone);
-  ToOwner<archive::Scrub>(table, kAlone);
+  ToOwner<archive::Scrub, MendFiles>(table, kAlone);
 
   ToAll<Forecast, ListSlices, ListClients, WatchTraffic, control::GetCpuUse,
         archive::DescribeArchived>(table);
