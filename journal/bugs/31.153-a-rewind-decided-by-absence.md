@@ -16,4 +16,17 @@
 
 **Cost.** The swap writes the copy's record too. If no host of the copy's first partition hears of the swap before the catalog is lost, and the original's hosts erase it, the operator must finish the rewind.
 
-**What is left.** A rebuild that hears from none of those hosts can let an original go on whose own hosts missed the swap too. If that is then dropped, and the catalog is lost again before the copy's hosts return, their mark finishes the rewind. This is by reading, and was not run.
+## 31.222: a won claim outlived the rebuild that undid it
+
+**Found by** a test of that fix, by a model that had not written it.
+
+**How it showed.** The original's hosts missed the swap, and the copy's went down with their mark. A rebuild let the original go on. It got a new password, and was dropped. After a second loss of the catalog, the copy came back under its name, with the old password.
+
+**Cause.** Only the original's record showed that the swap had been undone, and the drop erased that.
+
+**Fix.** Before the swap, the original's primary must have stored the stop of its writes. A rebuild that puts back a record with a stop leaves a note in the directory, which every host keeps. A claim to an earlier version is void, as it is beside a note that the original was overruled.
+The copy then comes back only under its own name. To consult the archive was rejected, since a rebuild must work while the store is down.
+
+**Test.** `ReplacedAtALoss.NorIfARebuildLetItGoOnAndItWasDroppedThen`.
+
+**Cost.** Writers are held for one more call to the primary. Each such rebuild leaves one small note for good.

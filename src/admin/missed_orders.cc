@@ -7,15 +7,17 @@
 
 #include "admin/sight.h"
 #include "admin/storing.h"
+#include "catalog/forerunners.h"
 #include "catalog/layout.h"
 #include "catalog/overruling.h"
+#include "catalog/partitions.h"
 #include "purge/holders.h"
 
 namespace neap::admin {
 namespace {
 
 constexpr std::array kOrders = {Order::kDropped, Order::kOverrideBegun, Order::kOverruled};
-constexpr std::array kPrefixes = {"dropped", "overruling", "overruled"};
+constexpr std::array kPrefixes = {"dropped", "overruling", "overruled", "unrewound"};
 
 NodeName NoteOf(Order order, DbId id) {
   return fmt::format("{}/{:016x}", kPrefixes.at(static_cast<std::size_t>(order)),
@@ -50,9 +52,27 @@ bool MayBeUndone(const Survey& survey, const DatabaseView& lost) {
 
 // A record that is later than the note was put back since.
 void Apply(Order order, const catalog::Node& note, const DatabaseView& view, Survey& survey) {
-  if (view.record.version >= note.version) return;
+  const std::optional<catalog::NameClaim>& claim = view.record.archiving.claim;
+  const bool of_claim = order == Order::kRewindUndone && claim;
+  if ((of_claim ? ClaimedVersion(*claim) : view.record.version) >= note.version) return;
   std::uint64_t& version = survey.missed[{view.record.id, order}];
   version = std::max(version, note.version);
+}
+
+// The original's hosts may have forgotten it, so its notes go with the claim of a rewind's copy.
+// Either kind shows that it went on from a later record than the one that was claimed.
+constexpr std::array kOrdersOfOriginal = {Order::kOverruled, Order::kRewindUndone};
+
+std::vector<std::pair<Order, NodeName>> NotesOn(const DatabaseView& view, bool own) {
+  std::vector<std::pair<Order, NodeName>> notes;
+  if (own) {
+    for (const Order order : kOrders) notes.emplace_back(order, NoteOf(order, view.record.id));
+  }
+  if (const catalog::Archiving& copy = view.record.archiving; copy.claim && copy.replaces) {
+    for (const Order order : kOrdersOfOriginal)
+      notes.emplace_back(Order::kRewindUndone, NoteOf(order, *copy.replaces));
+  }
+  return notes;
 }
 
 }  // namespace
@@ -77,6 +97,9 @@ Task<Result<catalog::Database>> PutBackAndNote(Cluster& cluster, const Survey& s
   const bool noted =
       !record.dropped && catalog::Overrules(record, lost.record) && MayBeUndone(survey, lost);
   if (noted) NEAP_CO_TRY(co_await NoteOverrideBegun(cluster, record.id, record.version));
+  // A rewind had stopped its writes, so hosts that are out of sight may know that it was replaced.
+  if (!record.dropped && PartitionNumber(record) == 0 && !record.archiving.stopped_by.empty())
+    NEAP_CO_TRY(co_await Note(cluster, Order::kRewindUndone, record.id, record.version));
   NEAP_CO_LET(auto outcome,
               co_await cluster.Persevere([&] { return cluster.catalog().Create(record, life); }));
   // Another rebuild may have come first.
@@ -87,9 +110,7 @@ Task<Result<catalog::Database>> PutBackAndNote(Cluster& cluster, const Survey& s
 
 Task<Result<>> ReadMissedOrders(Cluster& cluster, Survey& survey) {
   for (const DatabaseView& view : survey.databases) {
-    if (view.in_catalog) continue;
-    for (const Order order : kOrders) {
-      const NodeName name = NoteOf(order, view.record.id);
+    for (const auto& [order, name] : NotesOn(view, /*own=*/!view.in_catalog)) {
       if (!cluster.directory().Removed(name)) continue;
       const std::string key = catalog::layout::NodeKey(name);
       NEAP_CO_LET(const auto value, co_await cluster.catalog().consensus().Get(key));
@@ -108,8 +129,8 @@ void RecallMissedOrders(std::span<const catalog::Node> recalled, Survey& survey)
     if (node.removed) removed[node.name] = &node;
   }
   for (const DatabaseView& view : survey.databases) {
-    for (const Order order : kOrders) {
-      const auto note = removed.find(NoteOf(order, view.record.id));
+    for (const auto& [order, name] : NotesOn(view, /*own=*/true)) {
+      const auto note = removed.find(name);
       if (note != removed.end()) Apply(order, *note->second, view, survey);
     }
   }

@@ -22,6 +22,7 @@ using catalog::Database;
 // Writes are held from the last that is archived until the drop, so that none is in neither place.
 // The records stop new writes, on any primary and for any time. The hold is for those under way.
 constexpr Duration kHold = archive::HoldWrites::kLongest;
+constexpr Duration kStoringPause = 5ms;
 
 bool IsStoppedBy(const Database& record, std::uint64_t caller) {
   return std::ranges::count(record.archiving.stopped_by, caller) > 0;
@@ -212,8 +213,19 @@ class Rewinding {
     dropped.archiving.replaced_by = copy;
     if (cluster_.runtime().format() < Format::kV7)
       co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    NEAP_CO_TRY(co_await AwaitStopStored(all.front()));
     NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
     co_return co_await SwapForClaimant(cluster_.catalog(), first, std::move(dropped), copy, check);
+  }
+
+  // A rebuild that lets the original go on tells by the stop that it may be undoing the swap.
+  Task<Result<>> AwaitStopStored(Database stopped) {
+    for (;; co_await io::Sleep(cluster_.runtime(), kStoringPause)) {
+      NEAP_CO_LET(const auto reports,
+                  co_await cluster_.Call(stopped.config.primary,
+                                         host::DescribeReplicas{{stopped.id}, true}));
+      if (!reports.empty() && reports.front().HasStored(stopped.version)) co_return {};
+    }
   }
 
   // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.

@@ -73,7 +73,10 @@ Strays::Decided Strays::WasDecided(const DatabaseView& copy, bool all_heard) con
   // are silent now.
   const Decided by_mark = all_heard ? kYes : kNo;
   if (original == survey_.databases.end()) {
-    if (succeeded_.contains(*own.replaces)) return kNo;
+    // Or it has been dropped since.
+    if (succeeded_.contains(*own.replaces) ||
+        HasMissed(survey_, copy.record.id, Order::kRewindUndone))
+      return kNo;
     return WasWon(*own.claim) ? by_mark : kInDoubt;
   }
   if (original->record.dropped) return by_tombstone(original->record);

@@ -39,7 +39,7 @@ struct WorkerView {
 };
 
 enum class Dropped : std::uint8_t { kWillNotDo, kWillDo };
-enum class Order : std::uint8_t { kDropped, kOverrideBegun, kOverruled };
+enum class Order : std::uint8_t { kDropped, kOverrideBegun, kOverruled, kRewindUndone };
 
 struct Survey {
   Instant taken{};

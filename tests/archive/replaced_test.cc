@@ -285,6 +285,33 @@ TEST(ReplacedAtALoss, IsNotTakenForReplacedBecauseItWasDropped) {
   }
 }
 
+// Bug 31.222.
+TEST(ReplacedAtALoss, NorIfARebuildLetItGoOnAndItWasDroppedThen) {
+  Scene scene(1);
+  const auto own = scene.CutOffAtTheSwitchWithout(scene.Record().wanted);
+  scene.world().RunFor(5s);
+  std::vector<std::size_t> others;
+  for (std::size_t host = 0; host < Rig::kHosts; ++host) {
+    if (std::ranges::count(own, host) == 0) others.push_back(host);
+  }
+  for (const std::size_t host : others) scene.machine(host).LosePower();
+  scene.LoseTheCatalog();
+  scene.RestartAll(own);
+  scene.Rebuild();
+  scene.world().RunFor(30s);
+  ASSERT_EQ(scene.Find("acme").id, Rig::kDb);
+  scene.Fill(0, Rig::kKeys, "third");
+  scene.Must(admin::DropDatabase(scene.admin(), Rig::kDb));
+  scene.LoseTheCatalog();
+  scene.RestartAll(others);
+  for (const bool accept_loss : {false, true}) {
+    scene.Rebuild(accept_loss);
+    scene.world().RunFor(20s);
+    EXPECT_THAT(scene.LiveNames(), Not(testing::Contains("acme")));
+    EXPECT_NE(scene.Do(0, {"PING"}), "PONG");
+  }
+}
+
 // Bug 31.150.
 TEST(ReplacedAtALoss, PassesItsNameOnThoughOnlyItsFirstPartitionIsLeft) {
   Scene scene(3);

@@ -22,28 +22,6 @@ from rig import Rig, given, said, within
 SMALL = dict(interval="20m", memory="64MiB", cache="64MiB")
 
 
-def rewind_until_its_swap(c, db, moment, victims):
-    """Kills `victims` just before the deciding swap. It reads the log of this cluster's own
-    etcd, only to time that."""
-    wal = os.open(
-        sorted(glob.glob(c.folder("etcd-0") + "/**/*.wal", recursive=True))[-1], os.O_RDONLY
-    )
-    at, id = (len(os.pread(wal, 8 << 20, 0).rstrip(b"\x00")), c.show(db)["id"].encode())
-    last = b"rewind-" + id
-    command = c.start("db", "rewind", db, "--to", moment, "--yes")
-    for word in (b"rewind-" + id, b"neap/db/" + id, last):
-        while word not in (new := os.pread(wal, 32768, at)) and command.poll() is None:
-            at += max(0, len(new.rstrip(b"\x00")) - 64)
-            time.sleep(0.0002)
-        at += len(new.rstrip(b"\x00"))
-    c.pause(*victims)
-    c.kill(*victims)
-    time.sleep(4)
-    command.kill()
-    command.communicate()
-    return "rewind-" + id.decode()
-
-
 def key_in(partition, prefix="k"):
     """A key of that entry of `db show`."""
     return next(
@@ -358,82 +336,6 @@ def test_evalsha_says_noscript_after_a_flush_beside_a_partition_at_its_quota():
                 f" {[str(g)[:8] for g in got]}"
             )
     return "holds"
-
-
-@open_bug("31.222", every_time=False)
-def test_a_dropped_database_comes_back_as_a_rewinds_copy_after_two_lost_catalogs():
-    for _ in range(5):
-        with Rig(interval="20m", hosts=6, workers=1) as c:
-            c.neap(
-                "archive",
-                "set",
-                "--to",
-                c.scratch + "/store",
-                "--key-file",
-                c.scratch + "/key",
-                "--every",
-                "1s",
-            )
-            c.create("acme")
-            c.fill("acme", 20)
-            time.sleep(2.5)
-            moment, old = (f"{time.time():.6f}", c.show("acme")["replicas"])
-            rest = [host for host in c.names("host") if host not in old]
-            time.sleep(0.5)
-            copy = rewind_until_its_swap(c, "acme", moment, old)
-            listed = c.neap("db", "list").stdout
-            if (
-                re.search("^acme ", listed, re.M)
-                or copy not in listed
-                or set(c.show(copy)["replicas"]) & set(old)
-            ):
-                print("the fault missed the swap; again", flush=True)
-                continue
-            c.kill(*rest)
-            c.lose_catalog()
-            for host in old:
-                c.serve(host)
-            time.sleep(2)
-            print(c.rebuild())
-            if not within(10, lambda: c.attempt("acme", "DBSIZE", host=old[0]) == 20):
-                print("the original had heard of the swap; again", flush=True)
-                continue
-            later = c.fill("acme", 100, prefix="later", host=old[0])
-            c.neap("db", "set", "acme", "--password", "the-new-password")
-            time.sleep(3)
-            after = f"{time.time():.6f}"
-            time.sleep(2)
-            c.neap("db", "drop", "acme", "--yes", "--timeout", "20s")
-            if not os.environ.get("CONTROL"):
-                c.lose_catalog()
-            for host in rest:
-                c.serve(host)
-            time.sleep(2)
-            print(c.rebuild())
-            time.sleep(6)
-            print(c.neap("db", "list").stdout)
-            size = c.attempt("acme", "DBSIZE", host=old[0])
-            if not isinstance(size, int):
-                return "holds"
-            restored = c.neap(
-                "db",
-                "restore",
-                "past",
-                "--from-archive",
-                "acme",
-                "--at",
-                after,
-                "--timeout",
-                "10s",
-                check=False,
-            )
-            print(said(restored))
-            assert False, (
-                "a dropped database serves again, to its replaced password, with"
-                f" {c.kept('acme', later)} of 100 confirmed writes. A restore to after them exits"
-                f" {restored.returncode}, with {c.kept('past', later, 3)}"
-            )
-    given(False, "the fault never met the swap")
 
 
 @open_bug("30.27", every_time=False)
