@@ -32,7 +32,7 @@ Only the last was built, and later the first was added to it.
 
 - Writers are held for one more write to etcd, and one sync at a host of the copy: in one simulated run each, the time from the stop to the swap went from 198 to 253 ms, and with three partitions from 399 to 381 ms. It was not timed on real processes.
 - Each forerunner is some 40 bytes in the record of the first partition, which is in each of its archived objects. So the list ends at 64. After a rebuild, `db rewind` reaches no further back than that.
-- A rewind under format 6 has no list, so a rebuild still loses its undo. A proof now asks every host for such a database's predecessors, a backup goes by the notes of usage, and `doctor` no longer advises dropping a copy whose original is missing.
+- A rewind under format 6 has no list until the upgrade is finished, so a rebuild before that loses its undo. A proof now asks every host for such a database's predecessors, a backup goes by the notes of usage, and `doctor` no longer advises dropping a copy whose original is missing.
 
 ## Wrong guesses
 

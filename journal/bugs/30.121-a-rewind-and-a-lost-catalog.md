@@ -15,3 +15,7 @@
 A rebuild also renames a partition whose hosts had yet to hear of its new name.
 
 **Why the simulation missed them.** It loses the catalog and rewinds, but seldom within a second of each other, and it tries an undo only at once.
+
+**Rewinds from before the upgrade** had no list. `upgrade --finish` and `--offline` now make it from the tombstones (`SoDoesOneFromBeforeTheUpgrade`).
+
+**What is left.** A record of format 6 has no field for the list, so a catalog that is lost before then takes the undo along. To go past 64 needs the list out of the record, which is in every archived object, and in a file that hosts keep and purge.

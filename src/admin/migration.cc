@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "catalog/forerunners.h"
 #include "catalog/layout.h"
 #include "catalog/machines.h"
 #include "catalog/old_format.h"
@@ -164,6 +165,8 @@ Task<Result<Migrated>> Migrate(Cluster& cluster, CheckStopped check_stopped, Ask
   if (partial || found < Format::kV3)
     NEAP_CO_TRY(co_await cluster.Persevere([&] { return NoteUpgrade(cluster); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return catalog.RaiseFormat(migrated.to); }));
+  if (migrated.to >= Format::kV7)
+    NEAP_CO_TRY(co_await cluster.Persevere([&] { return ListOldForerunners(catalog); }));
   co_return migrated;
 }
 

@@ -5,6 +5,7 @@
 #include "admin/storing.h"
 #include "admin/waiting.h"
 #include "base/version.h"
+#include "catalog/forerunners.h"
 #include "catalog/machines.h"
 
 namespace neap::admin {
@@ -131,6 +132,7 @@ Task<Result<Upgrade>> FinishUpgrade(Cluster& cluster, AskAboutExpiries ask) {
   NEAP_CO_TRY(
       co_await cluster.Persevere([&] { return cluster.catalog().RaiseFormat(kNewestFormat); }));
   NEAP_CO_TRY(co_await cluster.Persevere([&] { return CheckHostsRose(cluster); }));
+  NEAP_CO_TRY(co_await cluster.Persevere([&] { return ListOldForerunners(cluster.catalog()); }));
   co_return Upgrade{kNewestFormat};
 }
 

@@ -23,6 +23,14 @@ Forerunner Summarize(const Database& dropped) {
           CountPartitions(dropped)};
 }
 
+void List(Archiving& heir, const Database& last, std::span<const Database> earlier) {
+  heir.forerunners = {Summarize(last)};
+  for (const Database& one : earlier | std::views::take(kMostForerunners - 1))
+    heir.forerunners.push_back(Summarize(one));
+  heir.first_created =
+      last.archiving.first_created.value_or((earlier.empty() ? last : earlier.back()).created);
+}
+
 // A rewind keeps the name and the settings, so those are the heir's. The first partition is first.
 std::vector<Database> Tombstones(const Forerunner& one, const Database& heir) {
   Database first{.id = one.id,
@@ -75,11 +83,22 @@ void ClaimName(Database& copy, const Database& dropped, std::span<const Database
   Archiving& own = copy.archiving;
   if (!own.replaces || (own.claim && ClaimedVersion(*own.claim) >= dropped.version)) return;
   own.claim = {dropped.name, dropped.version};
-  own.forerunners = {Summarize(dropped)};
-  for (const Database& one : earlier | std::views::take(kMostForerunners - 1))
-    own.forerunners.push_back(Summarize(one));
-  own.first_created = dropped.archiving.first_created.value_or(
-      (earlier.empty() ? dropped : earlier.back()).created);
+  List(own, dropped, earlier);
+}
+
+Task<Result<>> ListOldForerunners(Catalog& catalog) {
+  NEAP_CO_LET(const auto records, co_await catalog.List());
+  for (const Database& heir : records) {
+    if (heir.dropped || heir.archiving.replaces || !heir.archiving.forerunners.empty()) continue;
+    NEAP_CO_LET(const std::vector<Database> replaced, co_await ReadForerunners(catalog, heir));
+    if (replaced.empty()) continue;
+    const auto list = [&replaced](Database& record) -> Result<> {
+      if (!record.dropped) List(record.archiving, replaced.front(), std::span(replaced).subspan(1));
+      return {};
+    };
+    NEAP_CO_TRY(co_await catalog.Update(heir.id, list));
+  }
+  co_return {};
 }
 
 Task<Result<>> WithdrawClaim(Catalog& catalog, Database original) {

@@ -37,6 +37,8 @@ Task<Result<Instant>> FirstCreated(Catalog& catalog, Database record);
 // `dropped` is what the original's record is about to become, still with its present version, and
 // `earlier` are its own forerunners. It yields to another run of the rewind that has got further.
 void ClaimName(Database& copy, const Database& dropped, std::span<const Database> earlier);
+// Gives their lists to the heirs of rewinds from before format 7, which must be in force.
+Task<Result<>> ListOldForerunners(Catalog& catalog);
 // Takes back a claim to its name that can no longer succeed, lest a rebuild honour it.
 Task<Result<>> WithdrawClaim(Catalog& catalog, Database original);
 

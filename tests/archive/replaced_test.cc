@@ -5,6 +5,7 @@
 #include "admin/recovery.h"
 #include "admin/rewinding.h"
 #include "admin/splitting.h"
+#include "admin/upgrade.h"
 #include "admin/whole_view.h"
 #include "control/partition_keeper.h"
 #include "insight/archive.h"
@@ -189,6 +190,17 @@ TEST_P(Replaced, ComesBackByItsUndoAfterAnyNumberOfRebuilds) {
     Must(To(time));
     ExpectFilled(3, kKeys, tag);
   }
+}
+
+TEST_P(Replaced, SoDoesOneFromBeforeTheUpgrade) {
+  const Instant to_second = Must(To(first)).undo_to;
+  ForgetForerunners();
+  Must(admin::FinishUpgrade(admin()));
+  world().RunFor(10s);
+  LoseTheCatalog();
+  Rebuild();
+  Must(To(to_second));
+  ExpectFilled(3, kKeys, "second");
 }
 
 TEST_P(Replaced, LeavesTheArchiveByAPurgeOfItsNameAfterARebuild) {
