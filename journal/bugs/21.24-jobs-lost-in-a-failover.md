@@ -56,3 +56,14 @@ A client whose pop is in doubt on a host that is cut off waits there until it cl
 - The job was delivered, and the worker exits with it at an error for its *next* command: after 5 minutes, after 4 s with `rq worker --burst`, or if every replica restarts just as that command has reached the primary.
 
 **Tests.** `LoggedResults`, `LostResults.AWorkersJobIsEitherGivenToItOrLeftInItsQueue`, `Outcomes.AnyPopThatWasDoneIsAnsweredAfterALongOutage` and `LongOutage.SoIsAnyPopThereThatWasLogged`.
+
+## Scripts, blocks and followers
+
+Two parts of [31.223](31.210-left-by-the-first-fixes.md) are fixed.
+
+- A script, and a block that reads and then removes, wait for their outcome as a pop does. Nothing tells which scripts pop, so any `EVAL` that is in doubt on a host that is cut off waits until its client closes.
+- Every replica takes the results from its log as it starts, and not only the primary. So they outlast a restart, a flush and then a failover.
+
+The tests are `Outcomes.SoIsAScriptThatPopsAndABlockThatReadsAndDeletes` and `LoggedResults.AndAFailoverAfterThat`.
+
+The rest needs a result that stays until its client's host has had it: a key of the hidden family, deleted when that host confirms, and purged by the deadline of what it holds. That costs each pop a second write.

@@ -5,7 +5,7 @@ Each fix was kept, since the bug that it cured was worse.
 
 | id | left by | in 0.6 | cause | to try |
 | --- | --- | --- | --- | --- |
-| 31.223 | 21.24 | yes | The budget of kept results gives up the oldest, after a flush has removed the logged copy. Only a primary recalls results from its log, and `HasPop` goes by commands' names. | Keep a result in the hidden family until its host has asked |
+| 31.223 | 21.24 | yes | The budget of kept results gives up the oldest, after a flush has removed the logged copy. | Keep a result in the hidden family until its host has asked |
 | 31.233 | 31.160 | no | `StopAndDrop` dates the drop before the last writes are archived, and `--keep` counts from then. | Count from when the drop is recorded |
 | 31.210 | 30.63 | no | The quota drops the number of a flush as it would a cached script. That partition then answers no asker who has the number. | Exempt that key |
 | 31.211 | 30.64, 30.22 | no | `FindScript` fails if any partition is silent, so node-redis never sends the text. A connection's list of written partitions is never emptied. | Empty that list at each `WAIT` |

@@ -121,7 +121,9 @@ std::optional<bool> NamesWorkersKey(Decoder& decoder) {
   return workers;
 }
 
+// So may a script, or a block that reads and then removes.
 bool AnyPops(Decoder& decoder, bool in_block) {
+  bool has_read = false;
   for (Step step; !decoder.rest().empty();) {
     decoder.Get(step);
     if (decoder.failed() || step.args.empty()) return false;
@@ -130,7 +132,11 @@ bool AnyPops(Decoder& decoder, bool in_block) {
       if (Decoder inner(block); AnyPops(inner, /*in_block=*/true)) return true;
     } else if (const DataCommand* const command = DataCommands().Find(step.args[0])) {
       const std::string_view name = command->signature.name;
+      const Access access = command->signature.access;
       if (IsAmong(kListPops, name) || IsAmong(kOtherPops, name)) return true;
+      if (name == "eval" || name == "evalsha") return true;
+      if (has_read && (access == Access::kShrink || access == Access::kRestate)) return true;
+      has_read = has_read || (in_block && access == Access::kRead);
     }
   }
   return false;
@@ -150,8 +156,8 @@ bool HasDataInReply(const Call& call) {
 
 bool HasPop(const Batch& batch) {
   Decoder decoder(batch.commands);
-  std::ignore = decoder.Take<Header>();
-  return AnyPops(decoder, /*in_block=*/false);
+  const bool block = decoder.Take<Header>().block_steps.has_value();
+  return AnyPops(decoder, block);
 }
 
 void NoteShortBlock(Call& call) {

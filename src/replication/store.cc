@@ -73,6 +73,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   opened_beside_set_aside_ = context_.log.set_aside().any();
   persisted_ = durable_ = history_.last().index;
   results_.Reset(history_.last().index);
+  results_.Recall(history_);  // It may lead only after its log has been flushed.
   stored_version_ = record_.version;
   recent_.OnReplaced();
   holdings_.Need(NeededFiles());

@@ -137,6 +137,31 @@ TEST_P(Outcomes, AnyPopThatWasDoneIsAnsweredAfterALongOutage) {
   }
 }
 
+// Bug 31.223.
+TEST_P(Outcomes, SoIsAScriptThatPopsAndABlockThatReadsAndDeletes) {
+  using Commands = std::vector<std::vector<std::string>>;
+  const Commands script{{"EVAL", "return redis.call('LPOP', KEYS[1])", "1", "due"}};
+  const Commands block{{"MULTI"}, {"LRANGE", "due", "0", "-1"}, {"DEL", "due"}, {"EXEC"}};
+  for (const auto& [commands, expected] : {std::pair(script, "a"), std::pair(block, "[[a] 1]")}) {
+    Failover story(GetParam());
+    Cluster& cluster = story.cluster;
+    sim::World& world = cluster.world();
+    ASSERT_EQ(story.client.Do({"RPUSH", "due", "a"}), "1");
+    const LogIndex before = cluster.replica(0).store().history().last().index;
+    for (const auto& command : commands) story.client.Send(command);
+    ASSERT_TRUE(world.RunUntil([&] {
+      return cluster.replica(1).store().history().last().index > before &&
+             cluster.replica(2).store().history().last().index > before;
+    }));
+    world.consensus().SetDown(true);
+    cluster.machine(0).Kill();
+    world.RunFor(30s);
+    world.consensus().SetDown(false);
+    for (std::size_t i = 1; i < commands.size(); ++i) story.client.Receive();
+    EXPECT_EQ(story.client.Receive(), expected);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Forwarders, Outcomes, testing::Values(1, 2, 3));
 
 TEST(LongOutage, WorkersOnThePrimarysHostAreAnsweredAfterIt) {
@@ -286,6 +311,22 @@ TEST(LoggedResults, AndAFlushThatFollowsARestart) {
   story.RestartReplicas();
   story.Flush();
   EXPECT_EQ(story.Reply(), "precious");
+}
+
+// Bug 31.223.
+TEST(LoggedResults, AndAFailoverAfterThat) {
+  for (const NodeName heir : {"host-1", "host-2"}) {
+    UntoldPop story(24h);
+    story.RestartReplicas();
+    story.cluster.world().RunFor(2s);  // Until the followers are back too.
+    story.Flush();
+    story.cluster.Change([&](catalog::Database& record) {
+      std::iter_swap(record.wanted.begin(), std::ranges::find(record.wanted, heir));
+    });
+    story.cluster.world().RunFor(10s);
+    story.cluster.machine(0).Kill();
+    EXPECT_EQ(story.Reply(), "precious") << heir;
+  }
 }
 
 TEST(LoggedResults, ArePurgedWithTheirEntries) {
