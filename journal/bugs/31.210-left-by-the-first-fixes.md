@@ -1,4 +1,4 @@
-# 31.210, 31.211, 31.222, 31.223 and 31.230 to 31.233 (open)
+# 31.210, 31.211, 31.222, 31.223 and 31.230 to 31.232 (open)
 
 **Found by** tests of the first fixes for 0.7, by models that had not written them. The causes are from reading, and no further fix has been tried.
 Each fix was kept, since the bug that it cured was worse.
@@ -7,7 +7,6 @@ Each fix was kept, since the bug that it cured was worse.
 | --- | --- | --- | --- | --- |
 | 31.223 | 21.24 | yes | The budget of kept results gives up the oldest, after a flush has removed the logged copy. Only a primary recalls results from its log, and `HasPop` goes by commands' names. | Keep a result in the hidden family until its host has asked |
 | 31.230 | 31.162 | worse | Only `Finder::To(Instant)` goes past a damaged snapshot. Marks use `To(Position)`. | The same fallback there |
-| 31.233 | 31.160 | no | `StopAndDrop` dates the drop before the last writes are archived, and `--keep` counts from then. | Count from when the drop is recorded |
 | 31.222 | 31.153 | no | A claim that is marked as won outlives a rebuild that undid the swap, once the original is dropped. It was first guessed as 31.180. | Consult the archive's later moments of the original |
 | 31.210 | 30.63 | no | The quota drops the number of a flush as it would a cached script. That partition then answers no asker who has the number. | Exempt that key |
 | 31.211 | 30.64, 30.22 | no | `FindScript` fails if any partition is silent, so node-redis never sends the text. A connection's list of written partitions is never emptied. | Empty that list at each `WAIT` |

@@ -4,13 +4,12 @@
 
 #include "admin/archive_restore.h"
 #include "admin/archiving.h"
-#include "admin/clocks.h"
+#include "admin/ending.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "archive/window.h"
 #include "catalog/partition_records.h"
 #include "catalog/replacing.h"
-#include "control/partition_keeper.h"
 
 namespace neap::admin {
 namespace {
@@ -104,7 +103,7 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
   NEAP_CO_TRY(co_await stop(0));
   NEAP_CO_TRY(
       co_await ForEachPartition(all.size() - 1, [&](std::size_t i) { return stop(i + 1); }));
-  const Result<Instant> now = co_await CommonTime(cluster);
+  const Ending ending = co_await Ending::Prepare(cluster);
   NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
   NEAP_CO_LET(const Partitions later, co_await ReadAll(cluster, first));
   const auto epoch = [](const Database& one) { return one.config.epoch; };
@@ -113,8 +112,7 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
   NEAP_CO_TRY(co_await cluster.catalog().Update(first, [&](Database& record) -> Result<> {
     if (record.dropped) return {};
     if (!IsStoppedBy(record, caller)) return NotYet("{} has gone on taking writes", record.name);
-    if (now && !record.archiving.state.off_since) record.archiving.state.off_since = *now;
-    control::MarkDropped(record, cluster.runtime().WallTime());
+    ending.Apply(record);
     return {};
   }));
   co_return {};

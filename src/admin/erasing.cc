@@ -4,6 +4,7 @@
 
 #include "admin/archiving.h"
 #include "admin/clocks.h"
+#include "admin/ending.h"
 #include "admin/missed_orders.h"
 #include "admin/proof.h"
 #include "admin/sight.h"
@@ -313,13 +314,9 @@ Partitions Purge::Records() const {
 }
 
 Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
-  std::optional<Instant> archived_until;  // Failing this, the controller dates it.
-  if (cluster.directory().settings().archive) {
-    if (const Result<Instant> now = co_await CommonTime(cluster)) archived_until = *now;
-  }
+  const Ending ending = co_await Ending::Prepare(cluster);
   const auto drop = [&](Database& record) -> Result<> {
-    if (!record.archiving.state.off_since) record.archiving.state.off_since = archived_until;
-    control::MarkDropped(record, cluster.runtime().WallTime());
+    ending.Apply(record);
     return {};
   };
   NEAP_CO_LET(const Database dropped, co_await cluster.Update(id, drop));

@@ -187,6 +187,7 @@ class Rewinding {
       NEAP_CO_TRY(co_await cluster_.Call(all[i].config.primary, hold));
       co_return {};
     }));
+    const Uptime stopped = cluster_.runtime().Now();
     NEAP_CO_LET(const Instant present, co_await undo_.Try());
     NEAP_CO_LET(const Partitions now, co_await control::AlignPartitions(
                                           cluster_.runtime(), cluster_.catalog(), original_.id));
@@ -213,6 +214,7 @@ class Rewinding {
     if (cluster_.runtime().format() < Format::kV7)
       co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
     NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    dropped.archiving.kept_from = present + (cluster_.runtime().Now() - stopped);
     co_return co_await SwapForClaimant(cluster_.catalog(), first, std::move(dropped), copy, check);
   }
 

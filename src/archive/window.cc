@@ -42,7 +42,11 @@ std::optional<replication::Position> LastUnclean(const Contents& contents, const
 Terms TermsOf(const catalog::Archive& archive, const catalog::Database& record) {
   const catalog::ArchiveSwitch& own = record.archiving.state;
   std::optional<Instant> ended = archive.state.off_since;
-  if (own.off_since) ended = std::min(*own.off_since, ended.value_or(Instant::max()));
+  if (own.off_since) {
+    const Instant own_end =
+        std::max(*own.off_since, record.archiving.kept_from.value_or(Instant{}));
+    ended = std::min(own_end, ended.value_or(Instant::max()));
+  }
   return {archive.keep,
           ended,
           archive.state.resumed + own.resumed,

@@ -92,6 +92,10 @@ struct Archiving {
   std::vector<Forerunner> forerunners;   // The latest first. With a claim, it has yet to be proved.
   std::optional<Instant> first_created;  // Of the earliest, which may have left that list.
 
+  // When its drop was recorded. `--keep` counts from here, though `state` is off since its writers
+  // were stopped, which a slow store makes much earlier.
+  std::optional<Instant> kept_from;
+
   bool operator==(const Archiving&) const = default;
 };
 

@@ -123,6 +123,42 @@ TEST_F(SlowPrimary, CanStillBeDroppedWhole) {
   ExpectRestores(std::nullopt, "second");
 }
 
+// Bug 31.233. The store is slow for as long as the writers are stopped.
+struct SlowEnd : SlowPrimary {
+  SlowEnd() { Must(admin::SetArchive(admin(), {.keep = 10s})); }
+
+  // Returns once the primary has heard of the drop.
+  template <class T>
+  void RunUntilDropped(Task<T> command) {
+    desk().Spawn([](Task<T> task) -> Task<> { EXPECT_TRUE(co_await task); }(std::move(command)));
+    ASSERT_TRUE(
+        world().RunUntil([&] { return !replica(0).record().archiving.stopped_by.empty(); }));
+    const Duration stopped = world().elapsed();
+    const auto usual = std::exchange(store->conditions().latency, {500ms, 510ms});
+    ASSERT_TRUE(world().RunUntil([&] {
+      const auto& all = replicas(0).all();
+      return !all.contains(kDb) || all.at(kDb)->record().dropped;
+    }));
+    store->conditions().latency = usual;
+    ASSERT_GT(world().elapsed() - stopped, 4s);
+  }
+};
+
+TEST_F(SlowEnd, ByADropHasItsWholeWindow) {
+  RunUntilDropped(admin::DropOnceArchived(admin(), {Record()}));
+  world().RunFor(8s);
+  ExpectRestores(world().WallTime(), "first");
+  world().RunFor(5s);
+  EXPECT_THAT(Objects(), IsEmpty());
+}
+
+TEST_F(SlowEnd, ByARewindHasToo) {
+  RunUntilDropped(admin::Rewind(admin(), StoresOf(desk()), "acme", world().WallTime() - 1s,
+                                [](std::string_view) { return Result<>(); }));
+  world().RunFor(9s);
+  EXPECT_THAT(Objects("snapshot"), testing::Not(IsEmpty()));
+}
+
 // Bug 31.166.
 TEST(StoreSlowerThanTheRewrites, HoldsUpNoDropForEver) {
   Rig rig;

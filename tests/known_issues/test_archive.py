@@ -1,13 +1,12 @@
 """Restores, drops and erasures beside a store that is damaged or slow."""
 
-import contextlib
 import os
 import subprocess
 import threading
 import time
 
 import resp
-from cluster import Cluster, PASSWORD, background, binary, parallel
+from cluster import Cluster, binary, parallel
 from open_bugs import CONTROL, open_bug
 from store import Store, caught_up, error
 
@@ -158,47 +157,3 @@ def test_a_mark_that_cannot_be_read_holds_up_an_erasure():
             " deleted data stay in the archive"
         )
         return "erased"
-
-
-@open_bug("31.233", every_time=False)
-def test_a_slow_drop_uses_up_a_short_keep():
-    """--keep 10s. The store is slow (SLOW s a put) only while the drop holds writers. The
-    dropped database is restored 4 s after the drop returned. CONTROL=1 has a fast store."""
-    s = Store()
-    with Cluster(interval="20m", workers=1) as c:
-        c.create("acme")
-        c.fill("acme", 100)
-        s.attach(c, "--keep", "10s")
-        caught_up(c, "acme", 100)
-        time.sleep(1)
-        last = [time.time()]
-
-        def write(stop):
-            with contextlib.suppress(*resp.FAILURES), c.connect("acme", timeout=30) as client:
-                while not stop.wait(0.005):
-                    client.call("SET", os.urandom(6).hex(), "v")
-                    last[0] = time.time()
-
-        def hook(m, k, b, a):
-            if m == "PUT" and "log" in k and (not CONTROL):
-                time.sleep(0.3)
-                if time.time() - last[0] > 0.25:
-                    time.sleep(float(os.environ.get("SLOW", 3)))
-            return a()
-
-        with background(write):
-            time.sleep(1)
-            s.hook = hook
-            t = time.time()
-            drop = c.json("db", "drop", "acme", "--yes", timeout=100)
-        s.hook = None
-        end = time.time()
-        print(f"the drop took {end - t:.1f} s, and held writers for {end - last[0]:.1f} s")
-        time.sleep(4)
-        d = c.neap(
-            "db", "restore", "back", "--from-archive", "acme", "--password", PASSWORD, check=False
-        )
-        assert not d.returncode or drop.get("caution"), (
-            "no caution, and 4 s after the drop: " + d.stderr[-150:]
-        )
-        return "restored " + d.stderr[-100:]
