@@ -23,10 +23,24 @@ constexpr Duration kHoldPause = 500us;
 // A follower can't tell what has been shipped, but its primary ships what is flushed at once.
 constexpr Duration kFollowersKeep = 1min;
 constexpr Duration kRewindPause = 3s;
+// A review comes early once a part of the bound on kept log has been written.
+constexpr Duration kLookPause = 20ms;
+constexpr std::size_t kReviewsPerBound = 8;
+// Past another part of it, log is shipped ahead of its time. The rest is for the store's delay.
+constexpr std::size_t kUnshippedShare = 4;
+constexpr std::size_t kLeastEarlyBytes = 64 * kKiB;
 
 bool IsErasing(const Writer& writer) {
   const Instant before = writer.record().archiving.erase_before;
   return before > Instant{} && writer.Report().purged_through < before;
+}
+
+// What unflushed entries leave of their memory, of which they are flushed from half.
+std::size_t SpareBytes(replication::Replicas& replicas) {
+  std::size_t spare_bytes = 2 * replicas.limits().memory_bytes;
+  for (const replication::Context& folder : replicas.contexts())
+    spare_bytes -= std::min(spare_bytes, folder.memory_bytes);
+  return spare_bytes;
 }
 
 }  // namespace
@@ -91,7 +105,7 @@ Result<Vault> Archivist::OpenVault() {
 }
 
 Task<> Archivist::Run() {
-  for (Duration tick = kLongestTick;; co_await io::Sleep(context_.runtime, tick)) {
+  for (Duration tick = kLongestTick;; co_await AwaitReview(tick)) {
     if (settings_ != context_.directory.settings().archive) {
       settings_ = context_.directory.settings().archive;
       janitor_.reset();
@@ -111,6 +125,37 @@ Task<> Archivist::Run() {
   }
 }
 
+Task<> Archivist::AwaitReview(Duration tick) {
+  if (!settings_) co_return co_await io::Sleep(context_.runtime, tick);
+  const auto logged_bytes = [this] {
+    std::uint64_t bytes = 0;
+    for (const replication::Context& folder : replicas_.contexts()) bytes += folder.logged_bytes;
+    return bytes;
+  };
+  const std::uint64_t enough = logged_bytes() + (replicas_.limits().kept_bytes / kReviewsPerBound);
+  for (const Uptime until = context_.runtime.Now() + tick;
+       context_.runtime.Now() < until && logged_bytes() <= enough;) {
+    co_await io::Sleep(context_.runtime, std::min(kLookPause, until - context_.runtime.Now()));
+  }
+}
+
+// Flushes may hand over all that is unshipped at any moment, and it must then fit in the bound.
+void Archivist::ShipLargest() {
+  std::multimap<std::size_t, Writer*, std::greater<>> owing;
+  std::size_t left_bytes = 0;
+  for (auto& [id, writer] : writers_) {
+    const std::size_t bytes = writer.UnshippedBytes();
+    if (bytes > 0) owing.emplace(bytes, &writer);
+    left_bytes += bytes;
+  }
+  for (const auto& [bytes, writer] : owing) {
+    if (left_bytes <= std::max(replicas_.limits().kept_bytes / kUnshippedShare, kLeastEarlyBytes))
+      break;
+    writer->ShipSoon();
+    left_bytes -= bytes;
+  }
+}
+
 void Archivist::Review(const Vault& vault) {
   const catalog::Archive& archive = vault.settings();
   for (const auto& [id, writer] : writers_) {
@@ -123,6 +168,7 @@ void Archivist::Review(const Vault& vault) {
     if (primary != nullptr && primary->serving() && WhyLeftOut(archive, replica->record()).empty())
       writers_.try_emplace(id, shared_, replica, archive);
   }
+  ShipLargest();
   for (auto& [id, writer] : writers_) writer.Review(vault);
   if (context_.directory.controller() != context_.self || !replicas_.shards().on_main())
     return janitor_.reset();
@@ -134,9 +180,6 @@ void Archivist::ReviewReplicas() {
   const Uptime now = context_.runtime.Now();
   const bool looks = rewinding_.empty() && now >= next_look_at_rewinds_;
   if (looks) next_look_at_rewinds_ = now + kRewindPause;
-  // Followers give way first, and then the primaries that keep most.
-  std::multimap<std::size_t, replication::RecentLog*, std::greater<>> keeping;
-  std::size_t kept_bytes = 0;
   for (const auto& [id, replica] : replicas_.all()) {
     const catalog::Database& record = replica->record();
     if (const std::optional<DbId> original = record.archiving.replaces;
@@ -154,15 +197,53 @@ void Archivist::ReviewReplicas() {
                      : now - kept.since >= kFollowersKeep);
     };
     while (log.oldest() != nullptr && needless(*log.oldest())) log.LetOldestGo();
-    kept_bytes += log.memory_bytes();
-    keeping.emplace(writer ? log.memory_bytes() : SIZE_MAX, &log);
   }
-  for (const auto& [rank, log] : keeping) {
-    while (kept_bytes > context_.engines.memory.limits().host_bytes / 2 &&
-           log->oldest() != nullptr) {
-      kept_bytes -= log->oldest()->entries.memory_bytes();
-      log->LetOldestGo();
+  BoundKeptLog();
+}
+
+// What has been shipped goes first. Then what followers keep, of which the oldest is the likeliest
+// to have been. Only then is a gap made, in the databases that keep most.
+void Archivist::BoundKeptLog() {
+  using replication::RecentLog;
+  std::size_t kept_bytes = 0;
+  for (const auto& [id, replica] : replicas_.all())
+    kept_bytes += replica->store().recent().memory_bytes();
+  const auto over = [&](std::size_t lent_bytes = 0) {
+    return kept_bytes > replicas_.limits().kept_bytes + lent_bytes;
+  };
+  if (!over()) return;
+  const auto let_go = [&](RecentLog& log, LogIndex through) {
+    kept_bytes -= log.memory_bytes();
+    log.LetGoThrough(through);
+    kept_bytes += log.memory_bytes();
+  };
+
+  std::multimap<Uptime, RecentLog*> followers;
+  std::multimap<std::size_t, DbId, std::greater<>> primaries;
+  for (const auto& [id, replica] : replicas_.all()) {
+    RecentLog& log = replica->store().recent();
+    if (const Result<Writer*> writer = WriterOf(id)) let_go(log, (*writer)->shipped());
+    if (log.oldest() == nullptr) continue;
+    // A new primary has yet to get its writer.
+    if (replica->primary() != nullptr) {
+      primaries.emplace(log.memory_bytes(), id);
+    } else {
+      followers.emplace(log.oldest()->since, &log);
     }
+  }
+  while (over() && !followers.empty()) {
+    RecentLog& log = *followers.extract(followers.begin()).mapped();
+    let_go(log, log.oldest()->last_write);
+    if (log.oldest() != nullptr) followers.emplace(log.oldest()->since, &log);
+  }
+  // A snapshot keeps even a quick store waiting for a flush or two.
+  const std::size_t lent_bytes = SpareBytes(replicas_);
+  for (const auto& [bytes, id] : primaries) {
+    const Result<Writer*> writer = WriterOf(id);
+    const bool stalled = writer && (*writer)->Stalled();
+    RecentLog& log = replicas_.Find(id)->store().recent();
+    while (over(stalled ? 0 : lent_bytes) && log.oldest() != nullptr)
+      let_go(log, log.oldest()->last_write);
   }
 }
 

@@ -29,6 +29,9 @@ class Archivist {
   Task<> Run();
   void Review(const Vault& vault);
   void ReviewReplicas();
+  Task<> AwaitReview(Duration tick);
+  void ShipLargest();
+  void BoundKeptLog();
   Task<> NoteEnd(Vault vault, catalog::Database record);
   Task<> EndAbandonedStops();
   Task<Result<>> FinishRewind(DbId original);

@@ -78,6 +78,7 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
     const Bytes contents = co_await io::Crunch(
         replica_.context().runtime, size_bytes,
         [whole = std::move(segment)]() mutable { return Bytes(Encode(std::exchange(whole, {}))); });
+    offered_ = replica_.context().runtime.Now();
     Result<> put = co_await vault.Put(replica_.record().id, ToString(name),
                                       [&] { return OnceConfirmed(contents, name.stamp.floor); });
     // An earlier try has stored the same writes, with the record and the clock of its own time.
@@ -89,6 +90,7 @@ Task<Result<>> Shipper::Ship(const Vault& vault, LogIndex through, Instant momen
     if (reached == through || breaks)
       NEAP_CO_TRY(co_await NoteNewest(vault, replica_.record().id, ToString(name)));
     end_ = {name.end, breaks ? kBroken : reached, ToString(name), name.moment};
+    offered_.reset();
     ++tally_.segments;
     ++segments_shipped_;
     uplink_.uploaded_bytes += contents.size();

@@ -34,6 +34,8 @@ class Shipper {
   [[nodiscard]] std::uint64_t chain() const { return chain_; }
   void Begin(End end);
   [[nodiscard]] std::uint64_t segments_shipped() const { return segments_shipped_; }
+  // When it last offered the store a segment, unless that has been stored.
+  [[nodiscard]] std::optional<Uptime> offered() const { return offered_; }
 
   // Those below need it. Whoever takes a snapshot holds it, so that a segment ends just there.
   Task<Semaphore::Permit> AwaitTurn() { return turn_.Acquire(); }
@@ -66,6 +68,7 @@ class Shipper {
   std::uint64_t series_;
   std::uint64_t chain_ = 0;
   std::uint64_t segments_shipped_ = 0;
+  std::optional<Uptime> offered_;
   End end_;
   Tally tally_;
   Semaphore turn_{1};

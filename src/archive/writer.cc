@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kLeastGap = 1s;
 constexpr Duration kLongestRest = 30s;
+constexpr Duration kLongestAnswer = 3s;  // Of a store that works.
 // By then it is time to sweep, and to free the files that merges have replaced. The next snapshot
 // goes on with what has been uploaded.
 constexpr Duration kLongestUpload = 30min;
@@ -102,6 +103,16 @@ std::optional<replication::Position> Writer::CleanFrom() {
 }
 
 LogIndex Writer::shipped() const { return shipper_.end() != nullptr ? shipper_.end()->index : 0; }
+
+std::size_t Writer::UnshippedBytes() const {
+  const replication::RecentLog& log = replica_->store().recent();
+  return shipper_.end() != nullptr && log.LastWrite() > shipped() ? log.BytesAfter(shipped()) : 0;
+}
+
+bool Writer::Stalled() const {
+  const std::optional<Uptime> asked = label_asked_ ? label_asked_ : shipper_.offered();
+  return !shipping_.trouble.empty() || (asked && runtime_.Now() - *asked > kLongestAnswer);
+}
 
 Holding Writer::Report() const {
   Holding report = holding_;
@@ -293,7 +304,10 @@ Task<> Writer::ShipLog(Vault vault) {
 }
 
 Task<Result<>> Writer::ShipPresent(const Vault& vault) {
-  NEAP_CO_TRY(co_await vault.CheckLabel());
+  label_asked_ = runtime_.Now();
+  const Result<> labelled = co_await vault.CheckLabel();
+  label_asked_.reset();
+  NEAP_CO_TRY(labelled);
   const Semaphore::Permit turn = co_await shipper_.AwaitTurn();
   // A segment that only says that nothing has happened needs an entry too.
   if (Fits(vault.settings()) && history().last().index == shipped()) {

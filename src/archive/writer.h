@@ -42,6 +42,12 @@ class Writer {
   void Review(const Vault& vault);
   // The replica need keep no write up to here.
   [[nodiscard]] LogIndex shipped() const;
+  // Of the log that it has yet to ship. Zero while it has no chain to go on with.
+  [[nodiscard]] std::size_t UnshippedBytes() const;
+  // Whether the store is refusing that, or leaving it unanswered.
+  [[nodiscard]] bool Stalled() const;
+  // The next review ships that, unless the store has just failed.
+  void ShipSoon() { hurried_ = runtime_.Now(); }
 
   // See archive/api.h for these. CatchUp hurries, and is absent until it has caught up with
   // `asked`.
@@ -135,6 +141,7 @@ class Writer {
   std::optional<std::pair<replication::Position, Uptime>> cut_;  // For the last mark.
   std::optional<Uptime> hurried_;  // When it was last asked to catch up. Likewise the next.
   std::optional<Uptime> mark_hurried_;
+  std::optional<Uptime> label_asked_;  // Before shipping, while that is unanswered.
 
   std::uint64_t flaws_ = 0;  // That the scrubber has found.
   std::uint64_t flaws_swept_ = 0;

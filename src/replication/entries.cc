@@ -1,5 +1,6 @@
 #include "replication/entries.h"
 
+#include <algorithm>
 #include <numeric>
 #include <utility>
 
@@ -32,6 +33,20 @@ const Entry& Entries::operator[](std::size_t index) const {
   return chunk[chunk.size() - 1 - (behind % kChunkEntries)];
 }
 
+std::size_t Entries::BytesFrom(std::size_t index) const {
+  NEAP_CHECK(index <= size_);
+  std::size_t count = size_ - index;
+  std::size_t bytes = SumMemoryBytes(std::span(tail_).last(std::min(count, tail_.size())));
+  count -= std::min(count, tail_.size());
+  for (auto chunk = chunks_.rbegin(); count > 0; ++chunk) {
+    const std::span<const Entry> entries = *chunk->entries;
+    if (count < entries.size()) return bytes + SumMemoryBytes(entries.last(count));
+    bytes += chunk->memory_bytes;
+    count -= entries.size();
+  }
+  return bytes;
+}
+
 void Entries::Append(Entry entry) {
   if (tail_.size() == kChunkEntries) {
     chunks_.push_back(Seal(std::exchange(tail_, {})));
@@ -44,6 +59,10 @@ void Entries::Append(Entry entry) {
 void Entries::Truncate(std::size_t size) {
   for (; size_ > size; --size_) {
     if (tail_.empty()) {
+      for (; size_ - size > chunks_.back().entries->size(); chunks_.pop_back()) {
+        size_ -= chunks_.back().entries->size();
+        memory_bytes_ -= chunks_.back().memory_bytes;
+      }
       tail_ = *chunks_.back().entries;
       chunks_.pop_back();
     }

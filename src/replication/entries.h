@@ -44,6 +44,8 @@ class Entries {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t memory_bytes() const { return memory_bytes_; }
+  // Of those from `index` on.
+  [[nodiscard]] std::size_t BytesFrom(std::size_t index) const;
   [[nodiscard]] const Entry& operator[](std::size_t index) const;
   [[nodiscard]] const Entry& back() const { return (*this)[size_ - 1]; }
 

@@ -39,8 +39,10 @@ void RecentLog::OnFlush(LogIndex through, std::optional<Uptime> now) {
   if (last_write == 0) return;
   if (now) {
     const Instant oldest = history_.OldestWriteAfter(history_.base()).value_or(Instant{});
+    Entries entries = history_.entries();
+    entries.Truncate(last_write - history_.base());
     return kept_.push_back(
-        {history_.entries(), history_.base(), last_write, through, oldest, *now});
+        {std::move(entries), history_.base(), last_write, through, oldest, *now});
   }
   while (!kept_.empty()) LetOldestGo();
   lost_through_ = last_write;
@@ -95,6 +97,24 @@ std::size_t RecentLog::memory_bytes() const {
   std::size_t bytes = 0;
   for (const Kept& kept : kept_) bytes += kept.entries.memory_bytes();
   return bytes;
+}
+
+std::size_t RecentLog::BytesAfter(LogIndex index) const {
+  const auto after = [index](const Entries& entries, LogIndex base) {
+    return entries.BytesFrom(std::clamp<LogIndex>(index, base, base + entries.size()) - base);
+  };
+  std::size_t bytes = after(history_.entries(), history_.base());
+  for (const Kept& kept : kept_) bytes += after(kept.entries, kept.base);
+  return bytes;
+}
+
+void RecentLog::LetGoThrough(LogIndex index) {
+  while (!kept_.empty() && kept_.front().last_write <= index) LetOldestGo();
+  if (kept_.empty() || index <= kept_.front().base) return;
+  Kept& oldest = kept_.front();
+  reclaimer_.Free(oldest.entries.DropFront(index - oldest.base));
+  oldest.base = index;
+  lost_through_ = std::max(lost_through_, index);
 }
 
 void RecentLog::LetOldestGo() {

@@ -56,7 +56,11 @@ class RecentLog {
   // Null if it keeps nothing.
   [[nodiscard]] const Kept* oldest() const { return kept_.empty() ? nullptr : &kept_.front(); }
   [[nodiscard]] std::size_t memory_bytes() const;
+  // Of the entries after that one, flushed or not.
+  [[nodiscard]] std::size_t BytesAfter(LogIndex index) const;
   void LetOldestGo();
+  // Also a part of a flush.
+  void LetGoThrough(LogIndex index);
 
  private:
   void BeginEpoch();

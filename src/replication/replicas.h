@@ -29,6 +29,8 @@ class Replicas {
     std::uint64_t log_bytes = 0;  // In each folder.
     // Of unflushed entries. Past it, primaries elsewhere are asked to flush.
     std::size_t memory_bytes = 0;
+    // Of flushed entries that are kept for the archive.
+    std::size_t kept_bytes = 0;
   };
 
   Replicas(Services services, const std::vector<Storage>& folders, Limits limits);
@@ -70,6 +72,7 @@ class Replicas {
   [[nodiscard]] bool listed() const { return listed_; }
   // Whether, besides, no record is waiting to be corrected for what the disks have.
   [[nodiscard]] bool Accounted() const;
+  [[nodiscard]] const Limits& limits() const { return limits_; }
   [[nodiscard]] const Shards& shards() const { return commons_.shards; }
   [[nodiscard]] const Sessions& sessions() const { return sessions_; }
   // The first folder's, which will do for whatever concerns the whole host.

@@ -178,6 +178,19 @@ TEST_F(ArchivedLog, ThatADeadStoreHasMissedIsAGapThatIsRefused) {
   EXPECT_EQ(Ask(after, {"GET", "k"}), "after");
 }
 
+// Bug 30.92. Each second brings about as much log as a host may keep once it is flushed.
+TEST_F(ArchivedLog, HasNoGapUnderASteadyLoad) {
+  Must(admin::SetArchive(admin(), {.every = 1min}));
+  world().RunFor(2s);
+  const std::string value(kMiB, 'x');
+  for (int i = 0; i < 200; ++i, world().RunFor(20ms))
+    ASSERT_EQ(Do(0, {"SET", fmt::format("large-{}", i % 4), value}), "OK");
+  const Instant last = Write({"SET", "k", "last"});
+  EXPECT_EQ(Ask(last, {"GET", "k"}), "last");
+  // Only a gap would have brought another so soon.
+  EXPECT_LE(Objects("snapshot").size(), 1);
+}
+
 TEST_F(ArchivedLog, ThatIsLongerThanAMemtableKeepsItsPatches) {
   Must(admin::SetArchive(admin(), {.every = 1h}));
   Write({"SET", "k", std::string(1000, '.')});

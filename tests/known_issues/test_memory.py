@@ -10,7 +10,7 @@ import pytest
 import resp
 from cluster import Cluster, alive, background, memory_bytes
 from open_bugs import CONTROL, open_bug
-from rig import Rig, given, said, within
+from rig import Rig, given, within
 
 MIB = 1 << 20
 
@@ -61,22 +61,6 @@ def neighbour(c, host="host-0"):
 
 def longest(writes):
     return max((seconds for seconds, _ in writes))
-
-
-def archive(c, *flags):
-    c.neap(
-        "archive",
-        "set",
-        "--to",
-        c.scratch + "/archive",
-        "--key-file",
-        c.scratch + "/archive.key",
-        *flags,
-    )
-
-
-def newest(c):
-    return c.json("archive", "show")["databases"][0]["newest"]
 
 
 @pytest.mark.under_load
@@ -165,45 +149,3 @@ def test_one_request_to_all_partitions_takes_gigabytes_of_a_host():
         )
         assert peak_mib(c) <= ALLOWED_MIB, figures
         return figures
-
-
-@pytest.mark.under_load
-@open_bug("30.92", every_time=False)
-def test_a_steady_load_leaves_gaps_in_a_sound_archive():
-    """One tenant writes about 20 MB a second to hosts with a `memory` of 128 MiB. Nothing
-    fails, and the archive is a local folder. Any moment can be restored, since a gap takes "a
-    long failure of the store, an unlucky failover or a `db salvage`" (docs/archive.md,
-    "Restoring"). Some are refused as in a gap. With CONTROL=1 `memory` is 1 GiB.
-
-    Cause: the log is shipped only every 45 s, or once a flush has handed it to RecentLog.
-    Archivist::ReviewReplicas lets go of what is over half of `memory` just before the review
-    that would ship it, and a flush comes at just that size."""
-    with Cluster(interval="7d", memory="1GiB" if CONTROL else "128MiB", cache="128MiB") as c:
-        c.create("app")
-        archive(c)
-        c.ask("app", [("SET", "first", 1)])
-        given(within(30, lambda: newest(c)), "nothing was archived")
-        began, written = (time.time(), 0)
-        with c.connect("app", c.settled("app")["primary"], timeout=30) as client:
-            while time.time() < began + 24:
-                client.all((("SET", written % 10000 + i, os.urandom(2000)) for i in range(100)))
-                written += 100
-                time.sleep(max(0, began + written / 10000 - time.time()))
-        given(written > 100000, "the machine is too busy for this load")
-        moments = range(int(began) + 2, int(began) + 24)
-        outcomes = [
-            c.neap(
-                "db",
-                "restore",
-                f"at-{moment}",
-                "--from-archive",
-                "app",
-                "--at",
-                moment,
-                check=False,
-            )
-            for moment in moments
-        ]
-        refused = [said(done) for done in outcomes if done.returncode]
-        assert not refused, f"{len(refused)} of {len(moments)} moments were refused: {refused[:1]}"
-        return f"all {len(moments)} moments were restored"

@@ -14,9 +14,11 @@ void ExpectSame(const Entries& entries, const std::deque<Entry>& model) {
   std::size_t memory_bytes = 0;
   for (std::size_t i = 0; i < model.size(); ++i) {
     ASSERT_EQ(entries[i].epoch, model[i].epoch);
+    if (i % 61 == 0) ASSERT_EQ(entries.BytesFrom(i), entries.memory_bytes() - memory_bytes);
     memory_bytes += MemoryBytes(model[i]);
   }
   ASSERT_EQ(entries.memory_bytes(), memory_bytes);
+  ASSERT_EQ(entries.BytesFrom(model.size()), 0);
 }
 
 TEST(Entries, BehaveAsADequeDoesAndCopiesStayAsTheyWere) {

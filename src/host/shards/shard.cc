@@ -64,7 +64,8 @@ replication::Replicas::Limits ReplicasLimits(const Shard::Parts& parts) {
   const std::size_t memory_bytes = parts.options.memory_bytes;
   return {.log_bytes = std::min(kLogPerMemory * (memory_bytes / parts.folders.size()),
                                 log::Log::Options{}.max_bytes),
-          .memory_bytes = PartOf(parts, kReplicasPerPrimary * memory_bytes / 2)};
+          .memory_bytes = PartOf(parts, kReplicasPerPrimary * memory_bytes / 2),
+          .kept_bytes = PartOf(parts, memory_bytes / 2)};
 }
 
 // A part must still hold the largest request, with its reply.
