@@ -37,6 +37,12 @@ bool IsCachedScript(const Attempt& attempt, FamilyIndex family, const table::Ent
   return family == attempt.hidden_family() && entry.key.starts_with(kScriptMark) && entry.expiry;
 }
 
+// The one longer key has the number of the last SCRIPT FLUSH. That is no cache, and must be kept.
+bool NamesScript(std::string_view key) {
+  constexpr std::size_t kShaDigits = 40;
+  return key.size() <= 1 + kShaDigits;
+}
+
 bool MayPopItsOwn(const QueueWork& work) { return work.popped_bytes > 0 && work.added != 0; }
 
 struct Weight {
@@ -171,7 +177,7 @@ Task<Result<>> Quota::Vet(Attempt& attempt, bool grows) {
       attempt.Delete(family, entry.key);
     } else if (patches) {
       NEAP_CO_TRY(co_await PatchAgain(attempt, family, entry));
-    } else if (at_limit && IsCachedScript(attempt, family, entry)) {
+    } else if (at_limit && IsCachedScript(attempt, family, entry) && NamesScript(entry.key)) {
       NEAP_CO_LET(const std::optional<Value> cached, co_await attempt.Get(family, entry.key));
       if (cached) attempt.PutBack(family, entry);
     } else {

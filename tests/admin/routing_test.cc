@@ -190,6 +190,25 @@ TEST_F(RoutingTest, AFlushIsNotUndoneByACopyFromAPartitionThatItHasYetToReach) {
   }
 }
 
+// Bug 31.210.
+TEST_F(RoutingTest, ScriptsAreFoundInAPartitionThatAFlushMetAtItsQuota) {
+  host::Tenant tenant = Connect(0);
+  const auto set_quota = [&](std::uint64_t bytes) {
+    rig.Must(ChangeDatabase(Operator(), "big", {.settings = {.max_bytes = bytes}}));
+    world.RunFor(5s);
+  };
+  set_quota(kPartitions * kMiB);
+  for (int i = 0; tenant.Do({"SET", KeyIn(2, i), std::string(100'000, 'v')}) == "OK"; ++i) {
+    ASSERT_LT(i, 200);
+    world.RunFor(200ms);
+  }
+  ASSERT_EQ(tenant.Do({"SCRIPT", "FLUSH"}), "OK");
+  set_quota(kGiB);
+  ASSERT_EQ(tenant.Do({"SET", KeyIn(1), "v"}), "OK");
+  tenant.Do({"EVAL", kGet, "1", KeyIn(2)});
+  EXPECT_EQ(tenant.Do({"EVALSHA", kShaOfGet, "1", KeyIn(1)}), "v");
+}
+
 TEST_F(RoutingTest, ScriptsAreFoundInOtherPartitionsAfterAFlushAndASplit) {
   host::Tenant tenant = Connect(0);
   ASSERT_EQ(tenant.Do({"SCRIPT", "FLUSH"}), "OK");

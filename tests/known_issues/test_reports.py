@@ -3,7 +3,6 @@
 import binascii
 import contextlib
 import glob
-import hashlib
 import itertools
 import json
 import os
@@ -300,42 +299,6 @@ def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
         assert (
             ttl == -1 and b"keys=1,expires=0," in info
         ), f"TTL gives {ttl}, and INFO {info.split()[-1].decode()}"
-
-
-@open_bug("31.210", every_time=False)
-def test_evalsha_says_noscript_after_a_flush_beside_a_partition_at_its_quota():
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("big", flags=["--partitions", 4, "--max-bytes", "16MiB"])
-        keys = [
-            next(
-                (
-                    k
-                    for k in map("k{}".format, itertools.count())
-                    if any(
-                        (a <= binascii.crc_hqx(k.encode(), 0) % 16384 <= b for a, b in p["slots"])
-                    )
-                )
-            )
-            for p in c.show("big")["partitions"]
-        ]
-        with c.connect("big", timeout=30) as client:
-            for n in range(0 if CONTROL else 5000):
-                if client.pipeline([("SET", "{%s}%d" % (keys[2], n), os.urandom(20000))]) != ["OK"]:
-                    break
-            assert client.call("SCRIPT", "FLUSH") == "OK", "no flush"
-            c.neap("db", "set", "big", "--max-bytes", "1GiB")
-            time.sleep(3 + float(os.environ.get("LATER", 0)))
-            text = "return 7"
-            sha = hashlib.sha1(text.encode()).hexdigest()
-            client.call("EVAL", text, 1, keys[2])
-            exists, *got = client.pipeline(
-                [("SCRIPT", "EXISTS", sha), *(("EVALSHA", sha, 1, key) for key in keys)]
-            )
-            assert got == [7] * 4, (
-                f"SCRIPT EXISTS says {exists}, and EVALSHA in the four partitions"
-                f" {[str(g)[:8] for g in got]}"
-            )
-    return "holds"
 
 
 @open_bug("30.27", every_time=False)
