@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "redis/arguments.h"
 #include "redis/script/job.h"
+#include "redis/script/no_script.h"
 #include "redis/session.h"
 #include "redis/spanning.h"
 
@@ -68,7 +69,7 @@ Task<Result<>> CheckStored(Session& session, std::string_view sha) {
   if (*stored) co_return {};
   // Only on a new connection will the client send the text again.
   session.quitting = true;
-  co_return Refusal("NOSCRIPT No matching script. Please use EVAL.");
+  co_return Refusal(script::kNoScript);
 }
 
 }  // namespace

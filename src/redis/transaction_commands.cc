@@ -1,5 +1,6 @@
 // MULTI and WATCH.
 #include "redis/limits.h"
+#include "redis/script/no_script.h"
 #include "redis/session_commands.h"
 
 namespace neap::redis {
@@ -16,6 +17,12 @@ bool GotNull(const Session& session) {
   std::string null;
   Writer(null, session.profile.protocol).NullArray();
   return session.out.view().ends_with(null);
+}
+
+void ReplyWhyNotDone(Session& session, std::string_view error) {
+  if (!error.ends_with(script::kNoScript)) return session.reply().Error(error);
+  session.reply().Error(script::kNoScript);
+  session.quitting = true;  // Only on a new connection will some clients send the text again.
 }
 
 Task<> Exec(Session& session, Args /*args*/) {
@@ -36,7 +43,7 @@ Task<> Exec(Session& session, Args /*args*/) {
     Header header{.block_steps = session.batch.size(), .watched_in = session.watches.partition};
     header.watched.assign(session.watches.keys.begin(), session.watches.keys.end());
     const Result<Footer> footer = co_await session.Submit(std::move(header), /*repeat=*/false);
-    if (!footer) session.reply().Error(footer.error().message);
+    if (!footer) ReplyWhyNotDone(session, footer.error().message);
     if (!footer && !session.watches.keys.empty()) {
       failed = {session.block->digest, std::move(session.watches)};
     }

@@ -209,6 +209,20 @@ TEST_F(RoutingTest, ScriptsAreFoundInAPartitionThatAFlushMetAtItsQuota) {
   EXPECT_EQ(tenant.Do({"EVALSHA", kShaOfGet, "1", KeyIn(1)}), "v");
 }
 
+// Bug 30.29.
+TEST_F(RoutingTest, ABlockCommitsOnlyIfSomePartitionHasItsScript) {
+  const auto block = [&] {
+    host::Tenant tenant = Connect(0);
+    tenant.Do({"MULTI"});
+    tenant.Do({"INCR", KeyIn(1)});
+    tenant.Do({"EVALSHA", kShaOfGet, "1", KeyIn(1)});
+    return tenant.Do({"EXEC"});
+  };
+  EXPECT_THAT(block(), StartsWith("-NOSCRIPT"));
+  Connect(0).Do({"EVAL", kGet, "1", KeyIn(2)});
+  EXPECT_EQ(block(), "[1 1]");
+}
+
 TEST_F(RoutingTest, ScriptsAreFoundInOtherPartitionsAfterAFlushAndASplit) {
   host::Tenant tenant = Connect(0);
   ASSERT_EQ(tenant.Do({"SCRIPT", "FLUSH"}), "OK");

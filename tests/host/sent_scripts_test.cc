@@ -50,7 +50,7 @@ class SentScripts : public testing::Test {
 TEST_F(SentScripts, StayKnownAfterARefusal) {
   SendAtTheQuota();
   Tenant stranger(cluster_, laptop_, 3);
-  EXPECT_THAT(CallTwiceInBlock(stranger), StartsWith("[-NOSCRIPT"));
+  EXPECT_THAT(CallTwiceInBlock(stranger), StartsWith("-NOSCRIPT"));
   EXPECT_EQ(CallTwiceInBlock(client_), "[1 2]");
 }
 
@@ -93,10 +93,22 @@ TEST_F(SentScripts, NorIfItsBlockLoadsIt) {
   EXPECT_EQ(client_.Do({"EXEC"}), fmt::format("[{} 1]", kSha));
 }
 
+// Bug 30.29.
+TEST_F(SentScripts, ABlockWhoseScriptHasGoneByItsEndChangesNothing) {
+  ASSERT_EQ(client_.Do({"SCRIPT", "LOAD", kText}), kSha);
+  client_.Do({"MULTI"});
+  client_.Do({"SET", "half", "done"});
+  ASSERT_EQ(client_.Do({"EVALSHA", kSha, "0"}), "QUEUED");
+  ASSERT_EQ(cluster_.Do(0, {"SCRIPT", "FLUSH"}), "OK");
+  EXPECT_THAT(client_.Do({"EXEC"}), StartsWith("-NOSCRIPT"));
+  EXPECT_EQ(client_.Do({"PING"}), "(closed)");
+  EXPECT_EQ(cluster_.Do(0, {"GET", "half"}), "(nil)");
+}
+
 TEST_F(SentScripts, AreForgottenByAFlush) {
   ASSERT_EQ(client_.Do({"EVAL", kText, "0"}), "1");
   ASSERT_EQ(cluster_.Do(3, {"SCRIPT", "FLUSH"}), "OK");
-  EXPECT_THAT(CallTwiceInBlock(client_), StartsWith("[-NOSCRIPT"));
+  EXPECT_THAT(CallTwiceInBlock(client_), StartsWith("-NOSCRIPT"));
 }
 
 }  // namespace

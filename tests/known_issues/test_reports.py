@@ -251,33 +251,6 @@ def test_an_export_for_valkey_after_a_salvage_is_in_a_form_that_valkey_refuses()
         ), f"the file begins with REDIS0012, which Valkey can't load: {said(done)}"
 
 
-@open_bug("30.29")
-def test_a_block_whose_evalsha_finds_no_script_commits_the_rest():
-    """The manual says: "If an EVALSHA inside MULTI finds no script, the block is discarded with
-    NOSCRIPT and the connection is closed" (docs/tenants.md, "Scripts"). A client loads a
-    script, another flushes it, and the first calls it in a block. The block's other write
-    commits, and the connection stays open. Redis does the same, so the manual may be what is
-    wrong. CONTROL=1 flushes nothing.
-
-    Cause: QueueScriptCall, in redis/sent_scripts.cc, checks only scripts that this connection
-    has sent by EVAL, or by SCRIPT LOAD in a block, since the last SCRIPT FLUSH that its host
-    saw."""
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("app")
-        with c.connect("app", "host-0") as client:
-            sha = client.call("SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])")
-            if not CONTROL:
-                c.ask("app", [("SCRIPT", "FLUSH")], host="host-1")
-            with contextlib.suppress(OSError):
-                client.pipeline(
-                    [("MULTI",), ("DECR", "from"), ("EVALSHA", sha, 1, "to"), ("EXEC",)]
-                )
-        left, came = c.ask("app", [("MGET", "from", "to")])[0]
-        assert (left is None) == (
-            came is None
-        ), f"half of the block committed: from is {left}, and to is {came}"
-
-
 @open_bug("30.30")
 def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
     """`keyspace` has `expires` and `avg_ttl` "as in Redis" (CHANGELOG.md). A hash whose fields

@@ -6,6 +6,7 @@
 #include "redis/limits.h"
 #include "redis/script/flushes.h"
 #include "redis/script/job.h"
+#include "redis/script/no_script.h"
 #include "redis/script/sandbox.h"
 #include "redis/script/sandboxes.h"
 
@@ -107,10 +108,14 @@ void NoteMissing(Call& call, std::string_view sha) {
   }
 }
 
+Failure NoScript(Call& call) {
+  call.past_limit = call.header.block_steps.has_value();  // So that no other write of it commits.
+  return Refusal(script::kNoScript);
+}
+
 template <bool BySha, bool ReadOnly>
 Task<Result<>> Eval(Call& call) {
-  const Failure no_script = Refusal("NOSCRIPT No matching script. Please use EVAL.");
-  if (BySha && call.args[1].size() != sizeof(script::Sha)) co_return no_script;
+  if (BySha && call.args[1].size() != sizeof(script::Sha)) co_return NoScript(call);
   NEAP_CO_LET(const std::int64_t keys, ToInteger(call.args[2]));
   const Args words = call.args.subspan(3);
   if (keys > std::ssize(words))
@@ -122,7 +127,7 @@ Task<Result<>> Eval(Call& call) {
   NEAP_CO_LET(const Found stored, co_await transaction.Get(transaction.hidden_family(), key));
   if (BySha && !stored) {
     NoteMissing(call, call.args[1]);
-    co_return no_script;
+    co_return NoScript(call);
   }
   script::Job job{.call = call,
                   .sha = std::string_view(key).substr(1),
