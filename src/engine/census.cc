@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/rare.h"
+#include "engine/key_expiry.h"
 #include "engine/view.h"
 
 namespace neap::engine {
@@ -14,6 +15,9 @@ namespace {
 constexpr std::size_t kPageVisits = 8192;
 constexpr std::size_t kVisitsPerSlice = 128;  // What it is worth to begin one.
 constexpr std::size_t kVisitCost = 48;
+// For a page that reads values, among which may be large strings.
+constexpr std::size_t kPageValueBytes = 256 * kKiB;
+constexpr std::size_t kBytesPerVisit = 1024;
 
 constexpr Duration kPatrolPause = 100ms;
 // Twice the time that a request may last.
@@ -162,28 +166,34 @@ Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   const Expiry now = ToExpiry(total.time);
   std::optional<std::string> next = view.Beyond();
   Tally& tally = total.families[of];
+  const bool with_values = part.needs_values;
+  std::size_t value_bytes = 0;
+  std::optional<std::string> put_off;  // A key that only a page with values can count.
   // A run's summary does not say how many of its keys expire.
   if (const table::Counts* counts = view.WholeRun(context_); counts && !counts->first_expiry) {
     tally.keys += counts->entries - counts->tombstones;
     tally.lasting += counts->entries - counts->tombstones;
   } else {
     const auto visit = [&](const table::Entry& entry) {
-      if (!entry.expiry) {
-        ++tally.keys;
-        ++tally.lasting;
-      } else if (*entry.expiry > now) {
-        ++tally.keys;
-        ++tally.expiring;
-        tally.ttl_sum_ms += static_cast<double>((*entry.expiry - now).count());
-        total.first_to_expire = std::min(total.first_to_expire, *entry.expiry);
-      } else {
+      if (with_values) value_bytes += entry.value.size();
+      if (entry.GoneAt(now)) {
         last_expired = std::max(last_expired, entry.expiry);
+      } else if (!with_values && MayHideKeyExpiry(entry)) {
+        put_off = entry.key;
+      } else {
+        ++tally.keys;
+        if (entry.expiry) total.first_to_expire = std::min(total.first_to_expire, *entry.expiry);
+        const std::optional<Expiry> own = KeyExpiryOf(entry);
+        ++(own ? tally.expiring : tally.lasting);
+        if (own) tally.ttl_sum_ms += static_cast<double>((*own - now).count());
       }
-      return true;
+      return !put_off && value_bytes < kPageValueBytes;
     };
-    NEAP_CO_LET(next, co_await view.Walk(Contents::kKeys, meter, visit));
+    NEAP_CO_LET(next, co_await view.Walk(with_values ? Contents::kKeysAndValues : Contents::kKeys,
+                                         meter, visit));
+    if (put_off) next = put_off;
   }
-  const std::size_t visits = kPageVisits - view.visits_left();
+  const std::size_t visits = kPageVisits - view.visits_left() + (value_bytes / kBytesPerVisit);
   meter.Spend(kOperationCost + view.memory_bytes() + (visits * kVisitCost));
   meter.NoteRead(visits, 0);
   if (!pinned_ || meter.starved()) co_return visits;
@@ -192,6 +202,7 @@ Task<Result<std::size_t>> Census::CountPage(Meter& meter) {
   pinned_->last_expired = last_expired;
   if (next) {
     pinned_->parts.back().keys.start = *std::move(next);
+    pinned_->parts.back().needs_values = put_off.has_value();
   } else {
     pinned_->parts.pop_back();
   }

@@ -66,6 +66,7 @@ class Census {
     KeyRange keys;
     Runs runs;
     Instant purged_through{};
+    bool needs_values = false;  // Its next key may have its expiry in its value.
   };
   struct Pinned {
     Families families;

@@ -107,6 +107,10 @@ class Run::Scanner final : public Cursor {
     if (Before(entry.key, target_)) {
       passed_ = number_ + 1;
     } else if (contents_ == Contents::kKeys) {
+      // But not whether it is typed, which a count must know of a small head that expires.
+      constexpr std::size_t kTinyBlockBytes = 128;
+      if (entry.expiry && map_->extent(number_).size_bytes < entry.key.size() + kTinyBlockBytes)
+        return false;
       meter_.Spend(entry.key.size());
       entry_ = entry;
       state_ = State::kReady;

@@ -89,6 +89,19 @@ TEST_F(Counting, KeysThatExpireAreToldApartOnEveryPageAndInAWholeRun) {
               testing::ContainsRegex("db0:keys=30001,expires=1,avg_ttl=30[0-9]{5}\r"));
 }
 
+// Bug 30.30.
+TEST_F(Counting, AHashWhoseFieldsExpireCountsByItsOwnExpiry) {
+  for (const char* key : {"b", "m", "z"})
+    ASSERT_EQ(client_.Do({"HSETEX", key, "EX", "500", "FIELDS", "1", "field", "value"}), "1");
+  client_.Do({"EXPIRE", "m", "3099"});
+  client_.Do({"SET", "c", std::string(kMiB, 'v')});
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_THAT(client_.Do({"INFO", "keyspace"}),
+                testing::ContainsRegex("db0:keys=30005,expires=1,avg_ttl=30[0-9]{5}\r"));
+    Flush();
+  }
+}
+
 class CountingFamilies : public Counting {
  protected:
   CountingFamilies() {

@@ -251,29 +251,6 @@ def test_an_export_for_valkey_after_a_salvage_is_in_a_form_that_valkey_refuses()
         ), f"the file begins with REDIS0012, which Valkey can't load: {said(done)}"
 
 
-@open_bug("30.30")
-def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
-    """`keyspace` has `expires` and `avg_ttl` "as in Redis" (CHANGELOG.md). A hash whose fields
-    all expire has no TTL of its own, and TTL says so. Valkey 9.1 counts no such key. CONTROL=1
-    gives the field no expiry.
-
-    Cause: the census takes the expiry of the head's entry, which is then that of its last
-    field, without WithKeysExpiry."""
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("app")
-        _, ttl, info = c.ask(
-            "app",
-            [
-                ("HSETEX", "user", *(() if CONTROL else ("EX", 3600)), "FIELDS", 1, "token", "abc"),
-                ("TTL", "user"),
-                ("INFO", "keyspace"),
-            ],
-        )
-        assert (
-            ttl == -1 and b"keys=1,expires=0," in info
-        ), f"TTL gives {ttl}, and INFO {info.split()[-1].decode()}"
-
-
 @open_bug("30.27", every_time=False)
 def test_after_a_move_a_cluster_client_hears_each_sharded_message_twice():
     """This client does what ioredis 6.2 does with `shardedSubscribers: true`, which
