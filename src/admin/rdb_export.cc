@@ -16,8 +16,40 @@ constexpr std::size_t kFilesAtOnce = 8;
 constexpr std::size_t kWriteBytes = kMiB;
 constexpr std::uint64_t kUsualDatabases = 16;  // In Redis's settings.
 
+// `number` is as in SELECT.
+FamilyIndex FamilyOf(const transfer::FrozenDatabase& database, FamilyIndex number) {
+  return number < database.hidden_family() ? number : number + 1;
+}
+
+engine::Value ValueOf(const table::Entry& entry) {
+  return {Bytes(nullptr, entry.value), entry.expiry, entry.typed};
+}
+
+Task<Result<bool>> HasExpiringFields(transfer::FrozenDatabase& database, engine::Value value) {
+  const auto head = collections::ExpiringHead::Of(value);
+  if (!head) co_return false;
+  NEAP_CO_LET(const std::uint64_t fields, co_await collections::CountExpiring(database, head->id));
+  co_return fields > 0;
+}
+
+Task<Result<bool>> AnyKeyHasExpiringFields(transfer::FrozenDatabase& database,
+                                           const engine::Settings& settings, const SlotSet& slots) {
+  for (FamilyIndex number = 0; number < settings.families.size(); ++number) {
+    for (transfer::FrozenDatabase::Walk walk(database, FamilyOf(database, number), {});;) {
+      NEAP_CO_LET(const table::Entry* const entry, co_await walk.Next());
+      if (entry == nullptr) break;
+      if (!entry->typed || !slots.Contains(SlotOf(entry->key))) continue;
+      NEAP_CO_LET(const bool found, co_await HasExpiringFields(database, ValueOf(*entry)));
+      if (found) co_return true;
+    }
+  }
+  co_return false;
+}
+
 // It steps from one large collection to the next.
-Task<Result<bool>> HasExpiringFields(transfer::FrozenDatabase& database, const SlotSet& slots) {
+Task<Result<bool>> AnyHashHasExpiringFields(transfer::FrozenDatabase& database,
+                                            const engine::Settings& settings,
+                                            const SlotSet& slots) {
   for (engine::KeyRange rest = engine::AllMembers();;) {
     NEAP_CO_LET(const engine::Page page, co_await database.Scan(database.hidden_family(), rest, 1,
                                                                 engine::Contents::kKeysAndValues));
@@ -26,13 +58,14 @@ Task<Result<bool>> HasExpiringFields(transfer::FrozenDatabase& database, const S
     if (!id) co_return false;
     rest.start = engine::MembersOf(*id).end.value_or("");
     const Result<engine::Owner> owner = Decode<engine::Owner>(page.items[0].value);
-    if (!owner || !slots.Contains(SlotOf(owner->key))) continue;
+    // A salvage may have given up the entry that names the key, which only a rewrite puts back.
+    if (!owner || page.items[0].key.view() != engine::PrefixOf(*id))
+      co_return co_await AnyKeyHasExpiringFields(database, settings, slots);
+    if (!slots.Contains(SlotOf(owner->key))) continue;
     NEAP_CO_LET(const auto value, co_await database.Get(owner->family, owner->key));
-    const auto head = value ? collections::ExpiringHead::Of(*value) : std::nullopt;
-    if (!head) continue;
-    NEAP_CO_LET(const std::uint64_t fields,
-                co_await collections::CountExpiring(database, head->id));
-    if (fields > 0) co_return true;
+    if (!value) continue;
+    NEAP_CO_LET(const bool found, co_await HasExpiringFields(database, *value));
+    if (found) co_return true;
   }
 }
 
@@ -115,7 +148,7 @@ class Exporter {
       transfer::FrozenDatabase database(settings.hidden_family(), ExpiredBy(partition.image));
       NEAP_CO_TRY(co_await database.Open(partition.image.manifest, files_));
       const SlotSet slots = SlotsOfImage(partition.image, settings);
-      NEAP_CO_LET(const bool found, co_await HasExpiringFields(database, slots));
+      NEAP_CO_LET(const bool found, co_await AnyHashHasExpiringFields(database, settings, slots));
       if (!found) continue;
       writer_ = rdb::Writer(target_.for_valkey ? kValkey9 : kRedis74);
       summary_.needs.emplace_back(
@@ -138,7 +171,7 @@ class Exporter {
 
   Task<Result<>> WriteFamily(transfer::FrozenDatabase& database, FamilyIndex number,
                              const SlotSet& slots) {
-    const FamilyIndex family = number < database.hidden_family() ? number : number + 1;
+    const FamilyIndex family = FamilyOf(database, number);
     const auto drain = [this] { return writer_.size_bytes() < kWriteBytes ? Result<>() : Flush(); };
     for (transfer::FrozenDatabase::Walk walk(database, family, {});;) {
       NEAP_CO_LET(const table::Entry* const entry, co_await walk.Next());
@@ -148,7 +181,7 @@ class Exporter {
       ++summary_.keys;
       used_families_ = std::max<std::uint64_t>(used_families_, number + 1);
       const std::uint64_t bytes_before = summary_.bytes;
-      const engine::Value value{Bytes(nullptr, entry->value), entry->expiry, entry->typed};
+      const engine::Value value = ValueOf(*entry);
       const Result<> dumped =
           co_await transfer::Dump(database, {family, entry->key}, number, value, writer_, drain);
       if (!dumped) {

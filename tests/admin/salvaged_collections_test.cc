@@ -1,6 +1,7 @@
 // Whichever of a large collection's entries a salvage gives up, the rest are a whole collection.
 #include <gmock/gmock.h>
 
+#include "admin/rdb_export.h"
 #include "admin/salvage.h"
 #include "collections/stream.h"
 #include "engine/members.h"
@@ -161,6 +162,24 @@ TEST_P(SalvagedCollections, CountTheirExpiringFieldsAgain) {
   EXPECT_NEAR(Count("hash"), 0.5 * left, 0.2 * left);
   rig_.world().RunFor(100s);
   EXPECT_EQ(rig_.Do(0, {"EXISTS", "hash"}), "0");
+}
+
+// Bug 30.47.
+TEST_P(SalvagedCollections, AreExportedInTheFormThatIsAskedFor) {
+  rig_.Do(0, {"HEXPIRE", "hash", "1000", "FIELDS", "1", Member(7)});
+  Lose([](std::string_view key) {
+    return key == engine::PrefixOf(engine::IdOfMember(key).value());
+  });
+  std::string file;
+  const auto append = [&](std::string_view bytes) {
+    file += bytes;
+    return Result<>();
+  };
+  transfer::MemoryScratch scratch;
+  const ExportTarget target{.place = "a file", .append = append, .for_valkey = true};
+  EXPECT_THAT(rig_.Must(ExportRdb(rig_.admin(), "acme", target, scratch)).needs,
+              testing::ElementsAre(testing::HasSubstr("Valkey 9")));
+  EXPECT_THAT(file, testing::StartsWith("VALKEY"));
 }
 
 TEST_P(SalvagedCollections, AreWholeWhateverIsLostAndLeaveNothingBehind) {

@@ -14,9 +14,9 @@ import time
 import urllib.request
 
 import resp
-from cluster import Cluster, PASSWORD, binary, files, free_ports, neap
+from cluster import Cluster, PASSWORD, binary, free_ports, neap
 from open_bugs import CONTROL, open_bug
-from rig import Rig, given, said, within
+from rig import given, within
 
 SMALL = dict(interval="20m", memory="64MiB", cache="64MiB")
 
@@ -206,49 +206,6 @@ def test_the_dashboard_calls_a_replaced_member_of_etcd_down_for_good():
             15, lambda: counted().startswith("5 of 5")
         ), f"`status` counts 5 of 5, and the dashboard says `{counted()}`"
         return counted()
-
-
-@open_bug("30.47")
-def test_an_export_for_valkey_after_a_salvage_is_in_a_form_that_valkey_refuses():
-    """A hash has fields that expire, and `db salvage` gives up the first block of its members.
-    `db export --for-valkey` must write a file that Valkey 9 loads, or say what it needs
-    (docs/moving.md, "Out, by a file"). It succeeds, says nothing, and writes the form of Redis
-    7.4. With CONTROL=1 a purge comes first.
-
-    Cause: HasExpiringFields, in admin/rdb_export.cc, finds hashes through the entry that names
-    their key, which only the next rewrite puts back. rdb::Writer::BeginExpiringHash then falls
-    back on Redis's form, or fails if a MiB has been written."""
-    with Rig(interval="20m") as c:
-        c.create("acme")
-        c.ask(
-            "acme",
-            [
-                ("HSETEX", "tokens", "EX", 10**6, "FIELDS", 1, f"field{i}", "v" * 100)
-                for i in range(2000)
-            ],
-        )
-        c.flush("acme")
-        c.kill(*c.names("host"))
-        for host in c.names("host"):
-            sizes = files(c.folder(host) + "/files")
-            with open(max(sizes, key=sizes.get), "r+b") as f:
-                f.seek(100)
-                f.write(b"damaged!")
-        c.up()
-        c.settled("acme")
-        c.neap("db", "salvage", "acme", "--yes")
-        given(
-            1000 < c.ask("acme", [("HLEN", "tokens")])[0] < 2000,
-            "the salvage took no fields, or too many",
-        )
-        if CONTROL:
-            c.flush("acme")
-        done = c.neap("db", "export", "acme", "--to", c.scratch + "/dump.rdb", "--for-valkey")
-        with open(c.scratch + "/dump.rdb", "rb") as f:
-            header = f.read(9)
-        assert (
-            header != b"REDIS0012"
-        ), f"the file begins with REDIS0012, which Valkey can't load: {said(done)}"
 
 
 @open_bug("30.27", every_time=False)
