@@ -23,3 +23,5 @@ The fix's tests missed these because they used only the pinned versions, one cha
 | Close the connection | node-redis would reconnect to the old host, and the client's other channels would have a gap |
 | Deliver until the notice | A busy client would hear a quarter of a second's messages twice, and the notice would still silence those above |
 | End the subscription at once, and hold the connection until the notice | It meets 31.212 too |
+| Close only ioredis's connections, which it names `ioredis-cluster(ssubscriber)` | By its source, 5.11 and 6.2 then subscribe anew, even if the map is unchanged. But every channel on that connection would miss messages at each move, also for a client that today hears each once |
+| End the old subscription when the same client subscribes at the new host | Nothing ties a client's two connections together. Processes on one machine have the same address and name |
