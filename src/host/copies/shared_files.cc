@@ -74,7 +74,9 @@ Task<Result<files::FileRef>> MendFromAllCopies(std::shared_ptr<Replica> replica,
   replication::Context& context = replica->context();
   rpc::Dialer dialer(context.runtime, context.network);
   std::vector<files::Remains> others;
-  if (MayShareFiles(replica->store().history().manifest())) {
+  // Each partition that has the file comes here, and most have it sound.
+  if (MayShareFiles(replica->store().history().manifest()) &&
+      !co_await context.files.Verify(replica->record().id, file)) {
     NEAP_CO_LET(others,
                 co_await FindInOtherPartitions(context, dialer, replica->record(), file.id));
   }
