@@ -2,6 +2,7 @@
 
 import hashlib
 import http.server
+import os
 import threading
 import time
 import urllib.parse
@@ -13,6 +14,10 @@ def error(status, code):
 
 class Store:
     def __init__(self):
+        # The commands that a test runs must have credentials, and never the caller's own.
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            del os.environ[name]
+        os.environ.update(AWS_ACCESS_KEY_ID="made-up", AWS_SECRET_ACCESS_KEY="made-up-too")
         self.objects, self.lock = ({}, threading.Lock())
         self.delay, self.down, self.capacity, self.hook = (0, False, None, None)
         store = self
