@@ -1,6 +1,6 @@
 # 31.210, 31.211, 31.223 and 31.231 to 31.233
 
-**Found by** tests of the first fixes for 0.7, by models that had not written them. The causes are from reading, and no further fix has been tried.
+**Found by** tests of the first fixes for 0.7, by models that had not written them. Those in the table are open, and their causes are from reading.
 Each fix was kept, since the bug that it cured was worse.
 
 | id | left by | in 0.6 | cause | to try |
