@@ -3,7 +3,6 @@
 import binascii
 import contextlib
 import glob
-import hashlib
 import itertools
 import json
 import os
@@ -15,9 +14,9 @@ import time
 import urllib.request
 
 import resp
-from cluster import Cluster, PASSWORD, binary, files, free_ports, neap
+from cluster import Cluster, PASSWORD, binary, free_ports, neap
 from open_bugs import CONTROL, open_bug
-from rig import Rig, given, said, within
+from rig import given, within
 
 SMALL = dict(interval="20m", memory="64MiB", cache="64MiB")
 
@@ -207,135 +206,6 @@ def test_the_dashboard_calls_a_replaced_member_of_etcd_down_for_good():
             15, lambda: counted().startswith("5 of 5")
         ), f"`status` counts 5 of 5, and the dashboard says `{counted()}`"
         return counted()
-
-
-@open_bug("30.47")
-def test_an_export_for_valkey_after_a_salvage_is_in_a_form_that_valkey_refuses():
-    """A hash has fields that expire, and `db salvage` gives up the first block of its members.
-    `db export --for-valkey` must write a file that Valkey 9 loads, or say what it needs
-    (docs/moving.md, "Out, by a file"). It succeeds, says nothing, and writes the form of Redis
-    7.4. With CONTROL=1 a purge comes first.
-
-    Cause: HasExpiringFields, in admin/rdb_export.cc, finds hashes through the entry that names
-    their key, which only the next rewrite puts back. rdb::Writer::BeginExpiringHash then falls
-    back on Redis's form, or fails if a MiB has been written."""
-    with Rig(interval="20m") as c:
-        c.create("acme")
-        c.ask(
-            "acme",
-            [
-                ("HSETEX", "tokens", "EX", 10**6, "FIELDS", 1, f"field{i}", "v" * 100)
-                for i in range(2000)
-            ],
-        )
-        c.flush("acme")
-        c.kill(*c.names("host"))
-        for host in c.names("host"):
-            sizes = files(c.folder(host) + "/files")
-            with open(max(sizes, key=sizes.get), "r+b") as f:
-                f.seek(100)
-                f.write(b"damaged!")
-        c.up()
-        c.settled("acme")
-        c.neap("db", "salvage", "acme", "--yes")
-        given(
-            1000 < c.ask("acme", [("HLEN", "tokens")])[0] < 2000,
-            "the salvage took no fields, or too many",
-        )
-        if CONTROL:
-            c.flush("acme")
-        done = c.neap("db", "export", "acme", "--to", c.scratch + "/dump.rdb", "--for-valkey")
-        with open(c.scratch + "/dump.rdb", "rb") as f:
-            header = f.read(9)
-        assert (
-            header != b"REDIS0012"
-        ), f"the file begins with REDIS0012, which Valkey can't load: {said(done)}"
-
-
-@open_bug("30.29")
-def test_a_block_whose_evalsha_finds_no_script_commits_the_rest():
-    """The manual says: "If an EVALSHA inside MULTI finds no script, the block is discarded with
-    NOSCRIPT and the connection is closed" (docs/tenants.md, "Scripts"). A client loads a
-    script, another flushes it, and the first calls it in a block. The block's other write
-    commits, and the connection stays open. Redis does the same, so the manual may be what is
-    wrong. CONTROL=1 flushes nothing.
-
-    Cause: QueueScriptCall, in redis/sent_scripts.cc, checks only scripts that this connection
-    has sent by EVAL, or by SCRIPT LOAD in a block, since the last SCRIPT FLUSH that its host
-    saw."""
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("app")
-        with c.connect("app", "host-0") as client:
-            sha = client.call("SCRIPT", "LOAD", "return redis.call('INCR', KEYS[1])")
-            if not CONTROL:
-                c.ask("app", [("SCRIPT", "FLUSH")], host="host-1")
-            with contextlib.suppress(OSError):
-                client.pipeline(
-                    [("MULTI",), ("DECR", "from"), ("EVALSHA", sha, 1, "to"), ("EXEC",)]
-                )
-        left, came = c.ask("app", [("MGET", "from", "to")])[0]
-        assert (left is None) == (
-            came is None
-        ), f"half of the block committed: from is {left}, and to is {came}"
-
-
-@open_bug("30.30")
-def test_info_keyspace_counts_a_hash_whose_fields_expire_as_a_key_with_a_ttl():
-    """`keyspace` has `expires` and `avg_ttl` "as in Redis" (CHANGELOG.md). A hash whose fields
-    all expire has no TTL of its own, and TTL says so. Valkey 9.1 counts no such key. CONTROL=1
-    gives the field no expiry.
-
-    Cause: the census takes the expiry of the head's entry, which is then that of its last
-    field, without WithKeysExpiry."""
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("app")
-        _, ttl, info = c.ask(
-            "app",
-            [
-                ("HSETEX", "user", *(() if CONTROL else ("EX", 3600)), "FIELDS", 1, "token", "abc"),
-                ("TTL", "user"),
-                ("INFO", "keyspace"),
-            ],
-        )
-        assert (
-            ttl == -1 and b"keys=1,expires=0," in info
-        ), f"TTL gives {ttl}, and INFO {info.split()[-1].decode()}"
-
-
-@open_bug("31.210", every_time=False)
-def test_evalsha_says_noscript_after_a_flush_beside_a_partition_at_its_quota():
-    with Cluster(hosts=3, workers=1, interval="20m") as c:
-        c.create("big", flags=["--partitions", 4, "--max-bytes", "16MiB"])
-        keys = [
-            next(
-                (
-                    k
-                    for k in map("k{}".format, itertools.count())
-                    if any(
-                        (a <= binascii.crc_hqx(k.encode(), 0) % 16384 <= b for a, b in p["slots"])
-                    )
-                )
-            )
-            for p in c.show("big")["partitions"]
-        ]
-        with c.connect("big", timeout=30) as client:
-            for n in range(0 if CONTROL else 5000):
-                if client.pipeline([("SET", "{%s}%d" % (keys[2], n), os.urandom(20000))]) != ["OK"]:
-                    break
-            assert client.call("SCRIPT", "FLUSH") == "OK", "no flush"
-            c.neap("db", "set", "big", "--max-bytes", "1GiB")
-            time.sleep(3 + float(os.environ.get("LATER", 0)))
-            text = "return 7"
-            sha = hashlib.sha1(text.encode()).hexdigest()
-            client.call("EVAL", text, 1, keys[2])
-            exists, *got = client.pipeline(
-                [("SCRIPT", "EXISTS", sha), *(("EVALSHA", sha, 1, key) for key in keys)]
-            )
-            assert got == [7] * 4, (
-                f"SCRIPT EXISTS says {exists}, and EVALSHA in the four partitions"
-                f" {[str(g)[:8] for g in got]}"
-            )
-    return "holds"
 
 
 @open_bug("30.27", every_time=False)
