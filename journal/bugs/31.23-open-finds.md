@@ -1,4 +1,4 @@
-# 31.23, 31.26, 31.27, 31.40, 31.41, 31.147 and 31.154 (open)
+# 31.23, 31.27, 31.40, 31.41, 31.147 and 31.154 (open)
 
 **Found by** tests of the archive, of partitions on failing disks, of imports and of rewinds, by models that had not written them. Version 0.6 has them all. The causes are from reading, and no fix has been tried.
 Each has an expected failure in `tests/known_issues`, with a control.
@@ -6,7 +6,6 @@ Each has an expected failure in `tests/known_issues`, with a control.
 | id | how it showed | cause |
 | --- | --- | --- |
 | 31.23 | A store that was full once stayed full, though the live data would have fitted twice. | `TakeUnneededParts` deletes only what is older than the oldest snapshot. Parts of snapshots that never finished are newer, and leave no room to finish one. |
-| 31.26 | A site's restore brought back a database that was dropped while the store was down. | The command tries the drop's note once, the primary retries only in memory, and the janitor rests for up to an hour. |
 | 31.27 | With a hung folder, restores and rewinds ignored `--timeout`, and a host did not exit. | `CheckLabel` is outside `Persevere`, and the exit waits for the store's thread. |
 | 31.40 | Slots that a split was handing over could not be read while the disks were full. | The cession commits before its last flush, for which nothing is reserved. |
 | 31.41 | A host whose only disk was full refused requests that it would only have forwarded. | `AllStalled` mutes every link, and requests are forwarded over links. |

@@ -109,6 +109,7 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
   const auto epoch = [](const Database& one) { return one.config.epoch; };
   if (!std::ranges::equal(later, all, {}, epoch, epoch))
     co_return NotYet("a primary of {} has changed", all.front().name);
+  NEAP_CO_TRY(CheckNoErasureWaits(later));
   NEAP_CO_TRY(co_await cluster.catalog().Update(first, [&](Database& record) -> Result<> {
     if (record.dropped) return {};
     if (!IsStoppedBy(record, caller)) return NotYet("{} has gone on taking writes", record.name);
@@ -121,6 +122,7 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
 Task<Result<>> TryToDrop(Cluster& cluster, DbId first, Duration patience) {
   NEAP_CO_LET(Partitions all, co_await cluster.Persevere([&] { return ReadAll(cluster, first); }));
   if (all.front().dropped) co_return {};
+  NEAP_CO_TRY(CheckNoErasureWaits(all));
   // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
   NEAP_CO_TRY(co_await ArchivePresent(cluster, first, patience));
   const std::uint64_t caller = cluster.runtime().random().Next();
@@ -177,6 +179,17 @@ Task<Result<Instant>> ProofOfPresent::Try() {
     co_return NotYet("its present must be uploaded again: {}", error.message);
   co_return Fail(ErrorKind::kInvalid, "'{}' was not rewound, since that could not be undone: {}",
                  first_.name, error.message);
+}
+
+Result<> CheckNoErasureWaits(std::span<const Database> partitions) {
+  const Database& first = partitions.front();
+  for (const Database& one : partitions) {
+    const bool unasked = first.partition && one.partition &&
+                         one.partition->archive_purges < first.partition->archive_purges;
+    if (!one.dropped && (unasked || one.archiving.awaits_purge()))
+      return NotYet("a `db purge --archive` of {} has yet to finish", first.name);
+  }
+  return {};
 }
 
 Result<> CheckHostsCanReadBack(Cluster& cluster, const Database& record) {

@@ -28,6 +28,9 @@ class ProofOfPresent {
   bool needs_mending_ = false;
 };
 
+// Until then every moment has what is to be erased, so a database that ended would leave none.
+[[nodiscard]] Result<> CheckNoErasureWaits(std::span<const catalog::Database> partitions);
+
 // The hosts do the reading for these two, and upload again what the store has lost. They
 // skip that if this fails.
 [[nodiscard]] Result<> CheckHostsCanReadBack(Cluster& cluster, const catalog::Database& record);

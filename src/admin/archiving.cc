@@ -173,19 +173,24 @@ bool MayShareData(const Database& one, const Database& other) {
          std::ranges::count(other.templates, seed) > 0;
 }
 
-// `asked` is when it last asked for a mark, or began.
-Task<Result<>> CheckErased(Cluster& cluster, DbId id, Instant before, Uptime& asked) {
+struct Watch {
+  Uptime asked;       // When it last asked for a mark, or began.
+  std::string stage;  // An error names a new object at each try, so that is no progress.
+};
+
+Task<Result<>> CheckErased(Cluster& cluster, DbId id, Instant before, Watch& watch) {
   NEAP_CO_LET(const Archive archive, RequireArchive(cluster.directory().settings()));
   NEAP_CO_LET(const Database record, co_await cluster.catalog().Get(id));
   Holdings holdings = co_await AskArchive(cluster, archive, {1, record}, Evidence::kListing);
   const Holding& holding = holdings[id];
   if (holding.purged_through >= before && (!record.dropped || holding.empty())) co_return {};
+  if (holding.trouble.empty()) watch.stage = std::to_string(holding.objects);
   // Its old snapshots stay until there is a later mark. While it has only one, a mark frees nothing
   // and is asked for seldom: in case its primary, which must sweep too, has not heard of the last.
   constexpr Duration kReminderPause = 5s;
   if (record.partition && !record.dropped &&
-      (holding.snapshots > 1 || cluster.runtime().Now() - asked >= kReminderPause)) {
-    asked = cluster.runtime().Now();
+      (holding.snapshots > 1 || cluster.runtime().Now() - watch.asked >= kReminderPause)) {
+    watch.asked = cluster.runtime().Now();
     std::ignore = co_await ArchivePresent(cluster, WholeId(record));
   }
   co_return NotYet("{} has yet to be erased from the archive: {}", record.name,
@@ -193,6 +198,12 @@ Task<Result<>> CheckErased(Cluster& cluster, DbId id, Instant before, Uptime& as
                        ? fmt::format("a new snapshot must first be uploaded, and it has {} objects",
                                      holding.objects)
                        : holding.trouble);
+}
+
+Task<Result<>> AwaitGone(Cluster& cluster, DbId id, Instant before) {
+  Watch watch{cluster.runtime().Now()};
+  co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id, before, watch); },
+                                       [&] { return watch.stage; });
 }
 
 }  // namespace
@@ -328,12 +339,19 @@ Task<Result<>> EraseFromArchive(Cluster& cluster, DbId id, Instant before) {
     record.archiving.erase_before = std::max(record.archiving.erase_before, before);
     return {};
   }));
-  Uptime asked = cluster.runtime().Now();
-  co_return co_await cluster.Persevere([&] { return CheckErased(cluster, id, before, asked); });
+  co_return co_await AwaitGone(cluster, id, before);
 }
 
 Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name) {
-  if (!cluster.directory().settings().archive) co_return {};
+  NEAP_CO_LET(const std::vector<DbId> ids, co_await AskToEraseDropped(cluster, std::move(name)));
+  co_return co_await ForEach(ids.size(), catalog::kPartitionsAtOnce, [&](std::size_t i) {
+    return AwaitGone(cluster, ids[i], Instant::max());
+  });
+}
+
+Task<Result<std::vector<DbId>>> AskToEraseDropped(Cluster& cluster, std::string name) {
+  std::vector<DbId> ids;
+  if (!cluster.directory().settings().archive) co_return ids;
   NEAP_CO_LET(auto records, co_await cluster.Persevere([&] { return cluster.catalog().List(); }));
   std::set<DbId> named;
   for (const Database& one : records) {
@@ -343,9 +361,20 @@ Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name) {
     return !one.dropped ||
            !(named.contains(one.id) || named.contains(one.archiving.replaces.value_or(one.id)));
   });
-  co_return co_await ForEach(records.size(), catalog::kPartitionsAtOnce, [&](std::size_t i) {
-    return EraseFromArchive(cluster, records[i].id, Instant::max());
-  });
+  const auto erase = [](Database& record) -> Result<> {
+    record.archiving.erase_before = Instant::max();
+    return {};
+  };
+  // A first partition's wish stands for the others'.
+  std::ranges::sort(records, {}, catalog::PartitionNumber);
+  NEAP_CO_TRY(co_await ForEach(records.size(), catalog::kPartitionsAtOnce,
+                               [&](std::size_t i) -> Task<Result<>> {
+                                 if (records[i].archiving.erase_before != Instant::max())
+                                   NEAP_CO_TRY(co_await cluster.Update(records[i].id, erase));
+                                 co_return {};
+                               }));
+  std::ranges::transform(records, std::back_inserter(ids), &Database::id);
+  co_return ids;
 }
 
 Task<Result<Instant>> ArchivePresent(Cluster& cluster, DbId first, Duration longer) {

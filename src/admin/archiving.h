@@ -60,6 +60,8 @@ Task<> AddArchived(Cluster& cluster, const Survey& survey, purge::Kinship& kinsh
 Task<Result<>> EraseFromArchive(Cluster& cluster, DbId id, Instant before);
 // The same for all that is left of the dropped databases that have had that name.
 Task<Result<>> EraseDroppedFromArchive(Cluster& cluster, std::string name);
+// Only stores that wish, which the controller carries out. Returns the databases.
+Task<Result<std::vector<DbId>>> AskToEraseDropped(Cluster& cluster, std::string name);
 
 // One try at having a whole database archived up to now. Returns a moment that stands for that.
 // Each try begins afresh, so a slow store needs one that may take `longer`.

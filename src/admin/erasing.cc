@@ -4,7 +4,6 @@
 
 #include "admin/archiving.h"
 #include "admin/clocks.h"
-#include "admin/ending.h"
 #include "admin/missed_orders.h"
 #include "admin/proof.h"
 #include "admin/sight.h"
@@ -15,6 +14,7 @@
 #include "catalog/replacing.h"
 #include "clock/own_clock.h"
 #include "control/partition_keeper.h"
+#include "control/replacement.h"
 #include "purge/holders.h"
 #include "purge/kept_by_import.h"
 
@@ -156,14 +156,30 @@ Task<Result<Target>> AwaitTarget(Cluster& cluster, DbId id, Uptime began) {
   }
 }
 
+// What a command asks of every partition.
+struct Wish {
+  bool archive = false;
+  // This request's number among the database's, if it has partitions. Once the first has stored it,
+  // the controller asks any other that lacks it. See catalog::Partition.
+  std::uint64_t number = 0;
+};
+
 // Stores a request to purge what has been deleted so far.
-Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target) {
+Task<Result<Database>> Request(Cluster& cluster, DbId id, Target& target, Wish wish) {
   target.marked = !target.dated;
   co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    if (wish.archive && record.dropped) record.archiving.erase_before = Instant::max();
     if (record.dropped) return {};
     // A request that was held up on its way must not undo a later one.
     record.settings.purge_before = std::max(record.settings.purge_before, target.time);
     if (target.marked) ++record.undated_purges;
+    if (cluster.runtime().format() < Format::kV7) return {};
+    if (Instant& wanted = record.archiving.erase_wanted; wish.archive)
+      wanted = std::max(wanted, target.marked ? catalog::Archiving::kUndated : target.time);
+    if (auto& own = record.partition) {
+      own->purges = std::max(own->purges, wish.number);
+      if (wish.archive) own->archive_purges = std::max(own->archive_purges, wish.number);
+    }
     return {};
   });
 }
@@ -181,7 +197,7 @@ struct Requested {
 };
 
 // For one partition. It looks nowhere else.
-Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait) {
+Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, Wish wish, bool wait) {
   Purge purge;
   Target& target = request.target;
   Instant first = target.time;
@@ -193,7 +209,7 @@ Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait
       NEAP_CO_LET(Target again, co_await AwaitTarget(cluster, id, request.began));
       if (again.latest > target.time) {
         first = std::max(first, *again.latest);
-        NEAP_CO_TRY(co_await Request(cluster, id, target = again));
+        NEAP_CO_TRY(co_await Request(cluster, id, target = again, wish));
         NEAP_CO_LET(purge.view, co_await AwaitPurged(cluster, id, target));
       }
     }
@@ -215,23 +231,29 @@ Task<Result<Purge>> FollowRequest(Cluster& cluster, Requested request, bool wait
 }
 
 // A child that appears meanwhile may have begun from its parent's files before they were purged.
-Task<Result<std::vector<Purge>>> PurgeEach(Cluster& cluster, Partitions found, bool wait) {
+Task<Result<std::vector<Purge>>> PurgeEach(Cluster& cluster, Partitions found, Wish wish,
+                                           bool wait) {
   std::map<DbId, Requested> requests;
   const Uptime began = cluster.runtime().Now();
+  for (const Database& one : found) {
+    if (found.front().partitioning) wish.number = std::max(wish.number, one.partition->purges + 1);
+  }
+  const auto ask = [&](std::size_t i) -> Task<Result<>> {
+    if (requests.contains(found[i].id)) co_return {};
+    Requested& request = requests[found[i].id] = {began};
+    NEAP_CO_LET(request.target, co_await AwaitTarget(cluster, found[i].id, request.began));
+    NEAP_CO_LET(request.stored, co_await Request(cluster, found[i].id, request.target, wish));
+    co_return {};
+  };
+  NEAP_CO_TRY(co_await ask(0));
   for (;;) {
     // All are asked before any is waited for.
-    NEAP_CO_TRY(co_await ForEachPartition(found.size(), [&](std::size_t i) -> Task<Result<>> {
-      if (requests.contains(found[i].id)) co_return {};
-      Requested& request = requests[found[i].id] = {began};
-      NEAP_CO_LET(request.target, co_await AwaitTarget(cluster, found[i].id, request.began));
-      NEAP_CO_LET(request.stored, co_await Request(cluster, found[i].id, request.target));
-      co_return {};
-    }));
+    NEAP_CO_TRY(co_await ForEachPartition(found.size(), ask));
     if (!std::ranges::all_of(found, &Database::dropped)) NEAP_CO_TRY(CheckComplete(found));
     std::vector<Purge> each(found.size());
     WholeView whole;
     NEAP_CO_TRY(co_await ForEachPartition(found.size(), [&](std::size_t i) -> Task<Result<>> {
-      NEAP_CO_LET(each[i], co_await FollowRequest(cluster, requests.at(found[i].id), wait));
+      NEAP_CO_LET(each[i], co_await FollowRequest(cluster, requests.at(found[i].id), wish, wait));
       co_return {};
     }));
     for (const Purge& one : each) whole.partitions.push_back(&one.view);
@@ -262,28 +284,20 @@ Task<Result<>> AwaitNamesakes(Cluster& cluster, const std::string& name) {
   co_return {};
 }
 
-// The copy of a rewind has the database's data, and may be about to take its name.
 Task<Result<>> DropReplacement(Cluster& cluster, const Database& dropped) {
-  const std::optional<DbId> heir = dropped.archiving.replaced_by;
-  const Result<Database> found = co_await cluster.Persevere([&] {
-    return heir ? cluster.catalog().Get(*heir)
-                : cluster.catalog().FindLatest(catalog::NameOfReplacement(dropped.id));
-  });
-  if (!found && found.error().kind == ErrorKind::kNotFound) co_return {};
-  NEAP_CO_TRY(found);
-  if (!heir && found->archiving.replaces != dropped.id) co_return {};
-  NEAP_CO_LET(
-      const Database copy, co_await cluster.Update(found->id, [&](Database& record) -> Result<> {
-        if (record.archiving.replaces != dropped.id) {
-          return Fail(ErrorKind::kInvalid,
-                      "'{}' was rewound meanwhile, and has not been dropped. Run this again",
-                      dropped.name);
-        }
-        control::MarkDropped(record, cluster.runtime().WallTime());
-        return {};
-      }));
-  NEAP_CO_TRY(co_await DropPartitions(cluster, Partitions(1, copy)));
+  NEAP_CO_LET(const std::optional<Database> copy, co_await cluster.Persevere([&] {
+    return control::DropReplacement(cluster.runtime(), cluster.catalog(), dropped);
+  }));
+  if (copy) NEAP_CO_TRY(co_await DropPartitions(cluster, Partitions(1, *copy)));
   co_return {};
+}
+
+Task<Result<Database>> RecordDrop(Cluster& cluster, DbId id, InArchive archive) {
+  const Ending ending = co_await Ending::Prepare(cluster, archive);
+  co_return co_await cluster.Update(id, [&](Database& record) -> Result<> {
+    ending.Apply(record);
+    return {};
+  });
 }
 
 Task<Result<bool>> WasRewoundSince(Cluster& cluster, const Database& found) {
@@ -313,13 +327,8 @@ Partitions Purge::Records() const {
   return records;
 }
 
-Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
-  const Ending ending = co_await Ending::Prepare(cluster);
-  const auto drop = [&](Database& record) -> Result<> {
-    ending.Apply(record);
-    return {};
-  };
-  NEAP_CO_LET(const Database dropped, co_await cluster.Update(id, drop));
+Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id, InArchive archive) {
+  NEAP_CO_LET(const Database dropped, co_await RecordDrop(cluster, id, archive));
   if (cluster.directory().settings().archive && PartitionNumber(dropped) == 0)
     NEAP_CO_TRY(co_await DropReplacement(cluster, dropped));
   NEAP_CO_LET(DatabaseView view,
@@ -328,24 +337,27 @@ Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id) {
   co_return view;
 }
 
-Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions) {
-  if (!partitions.front().dropped) co_await ArchiveLastWrites(cluster, partitions.front().id);
+Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions,
+                                                       InArchive archive) {
+  if (archive == InArchive::kErased) {
+    // Before the swap that can be seen, after which nobody may run this again.
+    const std::string name(catalog::WholeName(partitions.front().name));
+    NEAP_CO_TRY(co_await AskToEraseDropped(cluster, name));
+  } else if (!partitions.front().dropped) {
+    co_await ArchiveLastWrites(cluster, partitions.front().id);
+  }
   if (partitions.front().partitioning) {
-    NEAP_CO_LET(Database first,
-                co_await cluster.Update(partitions.front().id, [&](Database& record) {
-                  control::MarkDropped(record, cluster.runtime().WallTime());
-                  return Result<>();
-                }));
+    NEAP_CO_LET(Database first, co_await RecordDrop(cluster, partitions.front().id, archive));
     NEAP_CO_LET(partitions, co_await Spread(cluster, std::move(first)));
   }
   std::vector<DatabaseView> views(partitions.size());
   NEAP_CO_TRY(co_await ForEachPartition(views.size(), [&](std::size_t i) -> Task<Result<>> {
-    NEAP_CO_LET(views[i], co_await DropDatabase(cluster, partitions[i].id));
+    NEAP_CO_LET(views[i], co_await DropDatabase(cluster, partitions[i].id, archive));
     co_return {};
   }));
   // It may have been given partitions since it was found, but gets none once it is dropped.
   if (views.front().record.partitioning && !partitions.front().partitioning)
-    co_return co_await DropPartitions(cluster, Partitions(1, views.front().record));
+    co_return co_await DropPartitions(cluster, Partitions(1, views.front().record), archive);
   co_return views;
 }
 
@@ -370,19 +382,22 @@ Task<Result<purge::Elsewhere>> LookElsewhere(Cluster& cluster, Partitions partit
   co_return elsewhere;
 }
 
-Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait) {
+Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait,
+                                  InArchive archive) {
   NEAP_CO_LET(Partitions found, co_await FindLatestPartitions(cluster, name));
   // Its drop may have been cut off.
   if (found.front().partitioning && found.front().dropped) {
     NEAP_CO_LET(found, co_await Spread(cluster, found.front()));
   }
   const bool importing = found.front().live_import.has_value();
-  Result<std::vector<Purge>> purged = co_await PurgeEach(cluster, found, wait);
+  const Wish wish{archive == InArchive::kErased && cluster.directory().settings().archive};
+  if (wish.archive) NEAP_CO_TRY(co_await AskToEraseDropped(cluster, found.front().name));
+  Result<std::vector<Purge>> purged = co_await PurgeEach(cluster, found, wish, wait);
   // That a rewind has erased the original says nothing of its heir.
   const auto live = [](const Purge& one) { return !one.view.record.dropped; };
   if (purged ? !std::ranges::all_of(*purged, live) : purged.error().kind == ErrorKind::kInvalid) {
     NEAP_CO_LET(const bool rewound, co_await WasRewoundSince(cluster, found.front()));
-    if (rewound) co_return co_await PurgeDatabase(cluster, std::move(name), wait);
+    if (rewound) co_return co_await PurgeDatabase(cluster, std::move(name), wait, archive);
   }
   NEAP_CO_LET(std::vector<Purge> each, std::move(purged));
   Purge purge = std::move(each.front());

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "admin/ending.h"
 #include "admin/partitions.h"
 #include "admin/survey.h"
 #include "admin/whole_view.h"
@@ -14,9 +15,11 @@ namespace neap::admin {
 Task<Result<DatabaseView>> AwaitErased(Cluster& cluster, DbId id);
 // Drops it and does that, but also waits until losing the catalog would not undo the drop. For a
 // database that was dropped already, it only waits.
-Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id);
+Task<Result<DatabaseView>> DropDatabase(Cluster& cluster, DbId id,
+                                        InArchive archive = InArchive::kKept);
 // The same for all that FindLatestPartitions gave, and any that have been added since.
-Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions);
+Task<Result<std::vector<DatabaseView>>> DropPartitions(Cluster& cluster, Partitions partitions,
+                                                       InArchive archive = InArchive::kKept);
 
 // It lists the whole catalog, and asks the hosts that may once have held the database. It asks
 // every host if the catalog was ever lost.
@@ -41,8 +44,9 @@ struct Purge {
 
 // Stores the request, which the replicas then carry out. With `wait`, returns once it is done, even
 // on hosts that are away now. It takes the name of a dropped database too.
-Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait);
-// Takes a purge that is done to the archive, which gives up the moments before it.
+Task<Result<Purge>> PurgeDatabase(Cluster& cluster, std::string name, bool wait,
+                                  InArchive archive = InArchive::kKept);
+// Takes a purge that is done to the archive, and returns once the moments before it are gone.
 Task<Result<>> PurgeArchive(Cluster& cluster, Purge& purge);
 
 }  // namespace neap::admin

@@ -153,6 +153,7 @@ class Rewinding {
     NEAP_CO_TRY(co_await undo_.Try());
     NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
+    NEAP_CO_TRY(CheckNoErasureWaits(all));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
         co_await io::WithTimeout(cluster_.runtime(), kHold * 4 / 5, HoldAndDrop(all, caller, copy));
@@ -196,6 +197,7 @@ class Rewinding {
       co_return NotYet("a primary of {} has changed", original_.name);
     if (!std::ranges::all_of(now, [=](const Database& one) { return IsStoppedBy(one, caller); }))
       co_return NotYet("{} has gone on taking writes", original_.name);
+    NEAP_CO_TRY(CheckNoErasureWaits(now));
     const Database& first = now.front();
     NEAP_CO_TRY(StillThere(first));
     const auto check = [&](const Database& replacement) -> Result<> {

@@ -62,7 +62,8 @@ Task<Result<std::vector<DatabaseView>>> FindSetAside(Cluster& cluster, std::stri
   co_return SetAsideIn(co_await SurveyFleet(cluster), name);
 }
 
-Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record) {
+Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record,
+                                        InArchive archive) {
   // The operator may have taken a while to agree.
   const Survey survey = co_await SurveyFleet(cluster);
   NEAP_CO_LET(const std::vector<DatabaseView> found, SetAsideIn(survey, record.name));
@@ -73,9 +74,8 @@ Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database reco
                    record.name);
   }
   Overrule(record, survey.taken);
-  record.dropped = true;
+  (co_await Ending::Prepare(cluster, archive)).Apply(record);
   record.passwords.clear();
-  record.live_import.reset();
   catalog::Catalog& catalog = cluster.catalog();
   NEAP_CO_LET(const auto created,
               co_await cluster.Persevere([&] { return catalog.Create(record); }));

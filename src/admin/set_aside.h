@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/ending.h"
 #include "admin/survey.h"
 
 namespace neap::admin {
@@ -17,6 +18,7 @@ Task<Result<std::vector<DatabaseView>>> FindSetAside(Cluster& cluster, std::stri
 
 // Gives it the tombstone that has its holders erase it, if it is still set aside, and frees its
 // name unless another may need that. Returns once the holders that can be reached have erased it.
-Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record);
+Task<Result<DatabaseView>> DropSetAside(Cluster& cluster, catalog::Database record,
+                                        InArchive archive = InArchive::kKept);
 
 }  // namespace neap::admin

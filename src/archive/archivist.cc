@@ -7,6 +7,7 @@
 #include "catalog/partition_records.h"
 #include "catalog/partitions.h"
 #include "catalog/replacing.h"
+#include "control/replacement.h"
 #include "replication/timing.h"
 
 namespace neap::archive {
@@ -27,6 +28,21 @@ constexpr Duration kRewindPause = 3s;
 bool IsErasing(const Writer& writer) {
   const Instant before = writer.record().archiving.erase_before;
   return before > Instant{} && writer.Report().purged_through < before;
+}
+
+bool IsReadyToErase(replication::Replica& replica) {
+  const catalog::Archiving& archiving = replica.record().archiving;
+  return archiving.awaits_purge() && archiving.erase_wanted != catalog::Archiving::kUndated &&
+         replica.primary() != nullptr && replica.primary()->serving() &&
+         replica.store().PurgedThrough().value_or(Instant::max()) >= archiving.erase_wanted;
+}
+
+// If it fails, a later tick tries again.
+Task<> BeginErasure(catalog::Catalog& catalog, DbId id, Instant wanted) {
+  std::ignore = co_await catalog.Update(id, [wanted](catalog::Database& record) -> Result<> {
+    record.archiving.erase_before = std::max(record.archiving.erase_before, wanted);
+    return {};
+  });
 }
 
 }  // namespace
@@ -90,6 +106,10 @@ Result<Vault> Archivist::OpenVault() {
   return Open(*settings_);
 }
 
+void Archivist::OnDropped(const catalog::Database& record) {
+  if (janitor_) janitor_->OnDropped(record);
+}
+
 Task<> Archivist::Run() {
   for (Duration tick = kLongestTick;; co_await io::Sleep(context_.runtime, tick)) {
     if (settings_ != context_.directory.settings().archive) {
@@ -134,6 +154,7 @@ void Archivist::ReviewReplicas() {
   const Uptime now = context_.runtime.Now();
   const bool looks = rewinding_.empty() && now >= next_look_at_rewinds_;
   if (looks) next_look_at_rewinds_ = now + kRewindPause;
+  const bool may_erase = erasing_.empty();
   // Followers give way first, and then the primaries that keep most.
   std::multimap<std::size_t, replication::RecentLog*, std::greater<>> keeping;
   std::size_t kept_bytes = 0;
@@ -144,6 +165,8 @@ void Archivist::ReviewReplicas() {
       rewinding_.Spawn(
           [](auto task) -> Task<> { std::ignore = co_await task; }(FinishRewind(*original)));
     }
+    if (may_erase && IsReadyToErase(*replica))
+      erasing_.Spawn(BeginErasure(context_.catalog, id, record.archiving.erase_wanted));
     replication::RecentLog& log = replica->store().recent();
     if (log.oldest() == nullptr) continue;
     const Result<Writer*> writer = WriterOf(id);
@@ -206,6 +229,13 @@ Task<> Archivist::EndAbandonedStops() {
 // In case its command was cut off. A database can't serve once an in-sync replica has erased it.
 Task<Result<>> Archivist::FinishRewind(DbId original) {
   NEAP_CO_LET(catalog::Database first, co_await context_.catalog.Get(original));
+  // A record that a rebuild has put back may not tell of the switch.
+  if (first.dropped && !first.archiving.replaced_by && first.version < catalog::kLeap) {
+    NEAP_CO_LET(const catalog::Database copy,
+                co_await context_.catalog.Find(catalog::NameOfReplacement(original)));
+    if (copy.version < catalog::kLeap)
+      NEAP_CO_TRY(co_await control::DropReplacement(context_.runtime, context_.catalog, first));
+  }
   if (!first.archiving.replaced_by) co_return co_await WithdrawClaim(context_.catalog, first);
   NEAP_CO_LET(const auto partitions, co_await ReadPartitions(context_.catalog, std::move(first)));
   for (const catalog::Database& one : partitions) {

@@ -24,6 +24,8 @@ class Archivist {
   [[nodiscard]] Lag lag() const;
   // Fails if the cluster has no archive.
   [[nodiscard]] Result<Vault> OpenVault();
+  // From the controller.
+  void OnDropped(const catalog::Database& record);
 
  private:
   Task<> Run();
@@ -57,6 +59,7 @@ class Archivist {
   std::optional<Janitor> janitor_;
   Uptime next_look_at_rewinds_;
   Scope rewinding_;
+  Scope erasing_;
   Scope scope_;
 };
 

@@ -18,6 +18,8 @@ class Janitor {
 
   // Begins a round if one is due.
   void Review(const Vault& vault);
+  // The next round may be an hour away, and the note of its end, or its erasure, must not wait.
+  void OnDropped(const catalog::Database& record) { dropped_[record.id] = record; }
   void AddTo(Lag& lag) const;
 
  private:
@@ -31,14 +33,17 @@ class Janitor {
 
   Task<> GoRound(Vault vault);
   Task<Result<>> SweepUntended(const Vault& vault);
-  Task<Result<>> SweepStrays(const Vault& vault, std::set<DbId> strays);
+  Task<> TendDropped(Vault vault);
+  Task<Result<>> SweepStrays(const Vault& vault, std::set<DbId> strays, Instant rebuilt);
   Task<std::set<DbId>> FindTended();
   Task<Result<>> Tend(const Vault& vault, catalog::Database record, Instant now);
 
   replication::Context& context_;
   TellTime tell_time_;
   std::map<DbId, Charge> charges_;
-  std::map<DbId, Uptime> strays_;  // Those that the catalog lacks, and since when.
+  std::map<DbId, catalog::Database> dropped_;  // Not swept since their records changed.
+  Duration rest_{};                            // After a failure at those.
+  Uptime rest_until_;
   std::string trouble_;
   Uptime next_round_;
   Scope round_;

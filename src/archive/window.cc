@@ -47,10 +47,12 @@ Terms TermsOf(const catalog::Archive& archive, const catalog::Database& record) 
         std::max(*own.off_since, record.archiving.kept_from.value_or(Instant{}));
     ended = std::min(own_end, ended.value_or(Instant::max()));
   }
+  // A dropped database has no purge to wait for.
+  const Instant wanted = record.dropped ? record.archiving.erase_wanted : Instant{};
   return {archive.keep,
           ended,
           archive.state.resumed + own.resumed,
-          record.archiving.erase_before,
+          std::max(record.archiving.erase_before, wanted),
           record.dropped,
           record.archiving.replaced_by,
           record.partition ? std::optional(record.partition->first) : std::nullopt,

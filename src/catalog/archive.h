@@ -95,6 +95,12 @@ struct Archiving {
   // When its drop was recorded. `--keep` counts from here, though `state` is off since its writers
   // were stopped, which a slow store makes much earlier.
   std::optional<Instant> kept_from;
+  // It becomes `erase_before` once the primary is purged that far. Until then no clean snapshot
+  // could be made. It is kUndated for as long as the purge is: see Database::undated_purges.
+  Instant erase_wanted{};
+  static constexpr Instant kUndated = Instant::max();
+
+  [[nodiscard]] bool awaits_purge() const { return erase_wanted > erase_before; }
 
   bool operator==(const Archiving&) const = default;
 };

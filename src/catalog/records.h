@@ -112,6 +112,8 @@ struct LossTerms {
 
 // What the record of each partition of a database has. See catalog/partitions.h.
 struct Partition {
+  static constexpr std::size_t kFieldsInV6 = 6;
+
   DbId first{};  // The id of partition 0, which stands for the whole database.
   std::uint32_t number = 0;
   // Counts the changes to what all partitions have in common: passwords, families and settings.
@@ -121,6 +123,10 @@ struct Partition {
   std::uint64_t max_operations_per_s = 0;
   // The partition that it is being split from. It has no data of its own until this is cleared.
   std::optional<std::uint32_t> parent;
+  // Count the requests for a purge of the whole database, and those for its archive too. A
+  // partition whose count is less than the first's has yet to be asked.
+  std::uint64_t purges = 0;
+  std::uint64_t archive_purges = 0;
 
   bool operator==(const Partition&) const = default;
 };

@@ -58,6 +58,7 @@ Database DraftOfChild(Database first, const Database& parent, std::uint32_t numb
   child.partition->parent = std::exchange(child.partition->number, number);
   child.archiving.state = parent.archiving.state;
   child.archiving.erase_before = parent.archiving.erase_before;
+  child.archiving.erase_wanted = parent.archiving.erase_wanted;
 
   Instant purged = Instant::max();
   for (const Holder& holder : parent.holders) purged = std::min(purged, holder.purged_through);

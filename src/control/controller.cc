@@ -90,7 +90,7 @@ Task<> Controller::Run() {
 
 Task<> Controller::HoldOffice() {
   spdlog::info("{} now does placement and repair", self_);
-  steward_.emplace(runtime_, dialer_, catalog_, directory_);
+  steward_.emplace(runtime_, dialer_, catalog_, directory_, on_dropped_);
   while (directory_.controller() == self_ && directory_.Find(self_) != nullptr) {
     co_await directory_.changed().Wait();
   }

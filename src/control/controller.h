@@ -32,6 +32,8 @@ class Controller {
   // Answers for its lookout and its steward, and takes others' tips. It must outlive the handlers'
   // channels.
   void Attend(rpc::Handlers& handlers);
+  // While it is in office.
+  void TellOfDrops(OnDropped on_dropped) { on_dropped_ = std::move(on_dropped); }
 
   // The databases that no host can speak for, since none of their in-sync replicas answers. Zero
   // unless this one is in office.
@@ -55,6 +57,7 @@ class Controller {
   Uptime catalog_check_due_{};
   rpc::Dialer dialer_;
   Lookout lookout_{runtime_, dialer_, directory_, self_};
+  OnDropped on_dropped_;
   std::optional<Steward> steward_;
   Scope scope_;
 };

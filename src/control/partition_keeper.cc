@@ -21,6 +21,20 @@ std::uint64_t EditionOf(const Database& record) {
   return record.partition ? record.partition->edition : 0;
 }
 
+// Each partition has a time of its own, so its primary dates the purge.
+void TakeWishes(Database& record, const Database& first) {
+  if (first.archiving.erase_before == Instant::max())
+    record.archiving.erase_before = Instant::max();
+  if (!record.partition || !first.partition) return;
+  catalog::Partition& own = *record.partition;
+  const bool archive = own.archive_purges < first.partition->archive_purges;
+  if (!archive && own.purges >= first.partition->purges) return;
+  own.purges = std::max(own.purges, first.partition->purges);
+  own.archive_purges = std::max(own.archive_purges, first.partition->archive_purges);
+  if (!record.dropped) ++record.undated_purges;
+  if (archive) record.archiving.erase_wanted = catalog::Archiving::kUndated;
+}
+
 }  // namespace
 
 void MarkDropped(Database& record, Instant now) {
@@ -33,11 +47,13 @@ void MarkDropped(Database& record, Instant now) {
 
 Task<Result<std::vector<Database>>> AlignPartitions(io::Runtime& runtime, catalog::Catalog& catalog,
                                                     DbId first) {
-  NEAP_CO_LET(Database decided, co_await catalog.Get(first));
+  NEAP_CO_LET(const Database decided, co_await catalog.Get(first));
   const bool dropped = decided.dropped;
   if (dropped && decided.partitioning) NEAP_CO_TRY(co_await EndCreation(catalog, first));
   Database latest = decided;
   const auto align = [&](Database& record) -> Result<> {
+    if (dropped || !record.dropped) TakeWishes(record, decided);
+    if (record.dropped || (!dropped && EditionOf(record) >= EditionOf(latest))) return {};
     dropped ? MarkDropped(record, runtime.WallTime()) : TakeEdition(record, latest);
     return {};
   };
@@ -46,13 +62,15 @@ Task<Result<std::vector<Database>>> AlignPartitions(io::Runtime& runtime, catalo
     if (records.front().id == first) latest = std::ranges::max(records, {}, EditionOf);
     const auto update = [&](std::size_t i) -> Task<Result<>> {
       Database& record = records[i];
-      if (record.dropped || (!dropped && EditionOf(record) >= EditionOf(latest))) co_return {};
+      Database aligned = record;
+      NEAP_CO_TRY(align(aligned));
+      if (aligned == record) co_return {};
       NEAP_CO_LET(record, co_await catalog.Update(record.id, align));
       co_return {};
     };
     co_return co_await ForEach(records.size(), catalog::kPartitionsAtOnce, update);
   };
-  co_return co_await CoverPartitions(catalog, std::move(decided), align_all);
+  co_return co_await CoverPartitions(catalog, decided, align_all);
 }
 
 void PartitionKeeper::OnDatabase(const Database& record) {
@@ -61,10 +79,12 @@ void PartitionKeeper::OnDatabase(const Database& record) {
   const DbId first = record.partition->first;
   if (record.id == first)
     record.dropped ? void(dropped_.insert(first)) : void(dropped_.erase(first));
+  if (record.id == first && record.archiving.erase_before == Instant::max()) erased_.insert(first);
   std::map<DbId, Seen>& partitions = live_[first];
-  partitions[record.id] = {record.partition->edition, record.partition->max_bytes,
-                           record.settings.max_bytes,
-                           record.partitioning ? record.partitioning->slots.size() : 0};
+  partitions[record.id] = {
+      record.partition->edition, record.partition->max_bytes,
+      record.settings.max_bytes, record.partitioning ? record.partitioning->slots.size() : 0,
+      record.partition->purges,  record.partition->archive_purges};
   if (record.dropped) partitions.erase(record.id);
   if (partitions.empty()) live_.erase(first);
   changed_.insert(first);
@@ -74,9 +94,12 @@ void PartitionKeeper::OnDatabase(const Database& record) {
 bool PartitionKeeper::Aligned(DbId first) const {
   const auto found = live_.find(first);
   if (found == live_.end()) return true;
-  const std::uint64_t edition = found->second.begin()->second.edition;
-  return !dropped_.contains(first) && std::ranges::all_of(found->second, [=](const auto& each) {
-    return each.second.edition == edition;
+  const std::map<DbId, Seen>& partitions = found->second;
+  const std::uint64_t edition = partitions.begin()->second.edition;
+  const Seen whole = partitions.contains(first) ? partitions.at(first) : Seen{};
+  return !dropped_.contains(first) && std::ranges::all_of(partitions, [&](const auto& each) {
+    return each.second.edition == edition && each.second.purges >= whole.purges &&
+           each.second.archive_purges >= whole.archive_purges;
   });
 }
 
@@ -84,9 +107,12 @@ Task<> PartitionKeeper::AlignWhileNeeded() {
   while (!changed_.empty()) {
     co_await io::Sleep(runtime_, kCommandsTurn);
     for (const DbId first : std::exchange(changed_, {})) {
-      if (Aligned(first)) continue;
+      const bool erased = erased_.erase(first) > 0;
+      if (Aligned(first) && !erased) continue;
       const auto aligned = co_await AlignPartitions(runtime_, catalog_, first);
-      if (!aligned && aligned.error().kind != ErrorKind::kNotFound) changed_.insert(first);
+      if (aligned || aligned.error().kind == ErrorKind::kNotFound) continue;
+      changed_.insert(first);
+      if (erased) erased_.insert(first);
     }
   }
 }

@@ -17,7 +17,8 @@ namespace neap::control {
 void MarkDropped(catalog::Database& record, Instant now);
 
 // Drops every partition if the first is dropped, and otherwise gives each the latest edition that
-// any has. Returns their records, by number. Any number of callers may do this at once.
+// any has. It passes on the first's wishes to erase, too. Returns their records, by number. Any
+// number of callers may do this at once.
 Task<Result<std::vector<catalog::Database>>> AlignPartitions(io::Runtime& runtime,
                                                              catalog::Catalog& catalog, DbId first);
 
@@ -39,6 +40,8 @@ class PartitionKeeper {
     std::uint64_t limit_bytes = 0;
     std::uint64_t share_bytes = 0;
     std::size_t partitions = 0;  // Only the first knows.
+    std::uint64_t purges = 0;
+    std::uint64_t archive_purges = 0;
   };
 
   [[nodiscard]] bool Aligned(DbId first) const;
@@ -48,10 +51,11 @@ class PartitionKeeper {
   io::Runtime& runtime_;
   catalog::Catalog& catalog_;
   const FleetMap& map_;
-  // All three go by the id of a first partition.
+  // All four go by the id of a first partition.
   std::map<DbId, std::map<DbId, Seen>> live_;
   std::set<DbId> dropped_;
   std::set<DbId> changed_;
+  std::set<DbId> erased_;  // From the archive, which dropped partitions may have yet to be told.
   Splitter splitter_{runtime_, catalog_, map_};
   Scope aligning_;
 };

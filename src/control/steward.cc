@@ -64,8 +64,12 @@ HostIndex TargetOf(const HostList& before, const HostList& after) {
 }  // namespace
 
 Steward::Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
-                 catalog::Directory& directory)
-    : runtime_(runtime), dialer_(dialer), catalog_(catalog), directory_(directory) {
+                 catalog::Directory& directory, OnDropped on_dropped)
+    : runtime_(runtime),
+      dialer_(dialer),
+      catalog_(catalog),
+      directory_(directory),
+      on_dropped_(std::move(on_dropped)) {
   scope_.Spawn(catalog_.FollowAll([this](DbId id, const auto* record) { OnDatabase(id, record); },
                                   [this] { listed_ = true; }));
   scope_.Spawn(FollowNodes());
@@ -83,6 +87,7 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
       rebuilt_by_ = runtime_.Now() + kRebuildPause;
     map_.Set(*record);
     partitions_.OnDatabase(*record);
+    if (record->dropped && on_dropped_) on_dropped_(*record);
     if (record->partition && listed_) changed_wholes_.insert(record->partition->first);
     if (record->wanted.size() == 1) singles_.insert(id);
     if (!record->dropped) {

@@ -31,10 +31,13 @@ struct IsCutOff {
   NodeName asker;
 };
 
+// Is given each version of a dropped database's record.
+using OnDropped = std::function<void(const catalog::Database&)>;
+
 class Steward {
  public:
   Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
-          catalog::Directory& directory);
+          catalog::Directory& directory, OnDropped on_dropped = {});
 
   // A lookout says that the host has gone, or come back.
   void OnTip(const NodeName& host);
@@ -99,6 +102,7 @@ class Steward {
   rpc::Dialer& dialer_;
   catalog::Catalog& catalog_;
   catalog::Directory& directory_;
+  OnDropped on_dropped_;
 
   FleetMap map_;
   Registrar registrar_{runtime_, catalog_, directory_, map_};

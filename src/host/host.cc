@@ -95,6 +95,8 @@ Task<Result<>> Host::Enlist() {
   co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
+  controller_->TellOfDrops(
+      [this](const catalog::Database& record) { shards_.main().archivist().OnDropped(record); });
   co_return Failure(co_await enlistment_.Keep());
 }
 

@@ -55,6 +55,8 @@ std::optional<catalog::Database> Replica::Correction() const {
     Instant& before = next.settings.purge_before;
     before = std::max(before, store_.history().time() + clock::kInstant);
     next.undated_purges = 0;
+    if (Instant& wanted = next.archiving.erase_wanted; wanted == catalog::Archiving::kUndated)
+      wanted = std::min(before, primary_->Now() + clock::kInstant);
     return next;
   }
   if (const auto wanted = primary_ ? primary_->clock().purge_wanted() : std::nullopt;

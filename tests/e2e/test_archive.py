@@ -3,6 +3,8 @@
 import contextlib
 import hmac
 import json
+import os
+import pty
 import shutil
 import subprocess
 import threading
@@ -253,6 +255,66 @@ def test_a_receipt_names_the_archive_until_the_value_has_left_it(cluster, tmp_pa
     assert "elsewhere" not in cluster.neap("db", "drop", "acme", "--archive")
     assert {path.parent.name for path in folder.glob("*/*/*")} <= {"usage"}
     assert cluster.json("purges") == []
+
+
+def test_an_erasure_from_the_archive_asks_at_a_terminal_and_is_in_its_receipt(cluster, tmp_path):
+    """Bugs 30.132 and 30.159."""
+    folder, key = tmp_path / "archive", tmp_path / "key"
+    tenant = cluster.create("acme", "--compression", "none")
+    tenant.mset({"secret": SECRET, "other": "kept"})
+    cluster.run("archive", "set", "--to", folder, "--key-file", key, "--every", "1h")
+    archived(cluster, "acme", 0)
+    tenant.delete("secret")
+
+    def answer(text, *words):
+        keyboard, terminal = pty.openpty()
+        os.write(keyboard, text)
+        done = cluster.run("db", *words, "acme", "--archive", stdin=terminal, check=False)
+        os.close(keyboard)
+        os.close(terminal)
+        return done.returncode
+
+    assert answer(b"\n", "purge") == 1 and SECRET in decrypted(folder, key)
+    assert answer(b"y\n", "purge", "--receipt", tmp_path / "receipt") == 0
+    receipt = (tmp_path / "receipt").read_text()
+    assert f"Nor is it in this database's part of the archive at {folder}" in receipt
+    assert "what that store keeps of deleted objects" in receipt and "imported from" in receipt
+
+    cluster.run("db", "drop", "acme", "--yes", "--receipt", tmp_path / "dropped")
+    assert "not known to have left the archive" in (tmp_path / "dropped").read_text()
+    assert answer(b"\n", "drop") == 1 and b"kept" in decrypted(folder, key)
+    assert answer(b"", "drop", "--yes") == 0 and b"kept" not in decrypted(folder, key)
+
+
+def test_a_drop_of_what_was_set_aside_erases_the_archive_and_names_the_rest(
+        start_cluster, tmp_path):
+    """Bug 30.172."""
+    cluster = start_cluster("--hosts", 4)
+    folder, key = tmp_path / "archive", tmp_path / "key"
+    tenant = cluster.create("acme", "--compression", "none")
+    cluster.run("db", "clone", "acme", "staging")
+    tenant.set("secret", SECRET)
+    cluster.run("archive", "set", "--to", folder, "--key-file", key, "--every", "1s")
+    archived(cluster, "acme", 0)
+    acme = cluster.json("db", "show", "acme")
+    away = next(host for host in acme["in_sync"] if host != acme["primary"])
+    cluster.kill(away)
+    cluster.run("db", "drop", "acme", "--yes")
+    # Hosts remember the drop for a moment, and could tell a rebuild of it.
+    clones = cluster.json("db", "show", "staging")["replicas"]
+    for host in set(cluster.names("host")) - {away}:
+        wait_until(lambda: f"\nneap_host_replicas {int(host in clones)}\n" in cluster.get(host))
+    cluster.kill("etcd", "host")
+    for member in cluster.nodes("etcd"):
+        shutil.rmtree(member["dir"])
+    cluster.up()
+    rebuilt = wait_until(lambda: cluster.run("catalog", "rebuild", check=False).stdout)
+    if "--set-aside" not in rebuilt:
+        pytest.skip("a host's log still had the drop")
+    assert SECRET in decrypted(folder, key)
+    said = cluster.neap("db", "drop", "acme", "--archive", "--yes")
+    assert "set aside" in said and "staging" in said
+    assert SECRET not in decrypted(folder, key)
 
 
 def test_a_destroyed_backup_counts_as_gone_on_the_operators_word(cluster, tmp_path):

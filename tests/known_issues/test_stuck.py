@@ -18,7 +18,7 @@ import pytest
 import resp
 from cluster import Cluster, PASSWORD, alive, background, parallel, wait_for
 from open_bugs import CONTROL, open_bug
-from rig import CREATE, RENAME, Rig, WRITE, given, said, within
+from rig import CREATE, Rig, given, said, within
 from store import Store, caught_up, row
 
 now = time.monotonic
@@ -36,25 +36,6 @@ SLOW_SYNC = (
 
 
 SMALL = dict(workers=1, interval="7d", memory="128MiB", cache="64MiB")
-
-
-def archive(c, *flags):
-    """Turns the archive on, in a folder, and returns that once it has a first moment of `acme`."""
-    os.mkdir((folder := (c.scratch + "/archive")))
-    c.neap(
-        "archive", "set", "--to", folder, "--key-file", c.scratch + "/key", "--every", "1s", *flags
-    )
-    given(within(20, lambda: archived(c)["oldest"]), "the archive has no moment of the database")
-    return folder
-
-
-def archived(c):
-    """The row of `archive show` for the latest database named `acme`."""
-    return max(
-        (row for row in c.json("archive", "show")["databases"] if row["name"] == "acme"),
-        key=lambda row: row["oldest"] or 0,
-        default={"oldest": None, "newest": None},
-    )
 
 
 @contextlib.contextmanager
@@ -176,27 +157,6 @@ def test_a_disk_that_slows_before_its_hosts_first_writes_holds_up_writers_for_go
             assert (
                 taken < 0.1
             ), f"15 s after the disk became slow, a write still takes {taken:.2f} s"
-
-
-@open_bug("30.129")
-def test_a_purge_of_the_archive_never_gives_up_while_the_store_fails():
-    """A long command "gives up after `--timeout` with no progress, and says what it was waiting
-    for" (docs/commands.md). The store refuses every snapshot, and the timeout is 4 s.
-
-    Cause: CheckErased, in admin/archiving.cc, gives Persevere no stage. Each error names a new
-    object, and so passes for progress."""
-    with Rig(**SMALL) as c:
-        c.create("acme")
-        c.fill("acme", 200)
-        archive(c)
-        if not CONTROL:
-            c.break_disk("/snapshot-", CREATE | WRITE | RENAME)
-        with c.start("db", "purge", "acme", "--archive", "--timeout", "4s") as command:
-            ended = within(40, lambda: command.poll() is not None)
-            command.kill()
-        assert (
-            ended
-        ), "with --timeout 4s and no progress, `db purge --archive` still runs after 40 s"
 
 
 @pytest.mark.under_load

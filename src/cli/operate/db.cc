@@ -1,4 +1,6 @@
 // cli/operate/db.cc: the `neap db` commands that create, change and erase databases.
+#include <unistd.h>
+
 #include "admin/archive_proof.h"
 #include "admin/archiving.h"
 #include "admin/creating.h"
@@ -233,17 +235,38 @@ Task<Result<Outcome>> Move(admin::Cluster& cluster, const MoveOptions& options) 
                                       options.host, options.name, Join(record.wanted)));
 }
 
-struct PurgeOptions : NamedOptions {
-  bool wait = false;
+struct ErasingOptions : NamedOptions {
+  bool yes = false;
   bool archive = false;
   ReceiptFile receipt;
+
+  [[nodiscard]] admin::InArchive in_archive() const {
+    return archive ? admin::InArchive::kErased : admin::InArchive::kKept;
+  }
+};
+
+// Version 0.6 did not ask, so a script that has no terminal needs no --yes.
+Result<> AgreeToEraseArchive(admin::Cluster& cluster, const ErasingOptions& options) {
+  if (!options.archive || !cluster.directory().settings().archive || isatty(STDIN_FILENO) == 0)
+    return {};
+  return Confirm(
+      fmt::format(
+          "erase every earlier moment of '{}' from the archive, so that none can be restored",
+          options.name),
+      options.yes);
+}
+
+struct PurgeOptions : ErasingOptions {
+  bool wait = false;
 };
 
 Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options) {
   NEAP_CO_TRY(CheckCanWrite(options.receipt));
+  NEAP_CO_TRY(AgreeToEraseArchive(cluster, options));
   NEAP_CO_LET(admin::Purge purge,
               co_await admin::PurgeDatabase(cluster, options.name,
-                                            options.wait || options.receipt || options.archive));
+                                            options.wait || options.receipt || options.archive,
+                                            options.in_archive()));
   if (options.archive) NEAP_CO_TRY(co_await admin::PurgeArchive(cluster, purge));
   const std::string time = FormatTime(purge.requested);
   std::string text =
@@ -264,63 +287,79 @@ Task<Result<Outcome>> Purge(admin::Cluster& cluster, const PurgeOptions& options
                     std::move(text), std::move(signing)};
 }
 
-struct DropOptions : NamedOptions {
-  bool yes = false;
+struct DropOptions : ErasingOptions {
   bool set_aside = false;
-  bool archive = false;
-  ReceiptFile receipt;
 };
 
-Task<Result<Outcome>> DropSetAside(admin::Cluster& cluster, const DropOptions& options) {
+// A drop that is recorded, and done by the hosts that answer.
+struct Dropped {
+  std::string text;
+  admin::Partitions before;
+  std::vector<admin::DatabaseView> views;
+  std::string unsaved;  // Why it may not be undone.
+};
+
+Task<Result<Dropped>> DropSetAside(admin::Cluster& cluster, const DropOptions& options) {
   NEAP_CO_LET(const auto found, co_await admin::FindSetAside(cluster, options.name));
   std::vector<NodeName> hosts;
-  std::vector<NodeName> away;
   for (const admin::DatabaseView& view : found) {
     for (const auto& [host, replica] : view.replicas) AddOnce(hosts, host);
   }
   const bool proved = std::ranges::all_of(found, [](auto& view) { return view.record.dropped; });
   NEAP_CO_TRY(Confirm(
       fmt::format(
-          "erase the database '{}' that is set aside on {}{}", options.name, Join(hosts),
+          "erase the database '{}' that is set aside on {}{}{}", options.name, Join(hosts),
+          options.archive ? ", and from the archive" : "",
           proved ? "" : ". Nothing proves that it was dropped. " + admin::MayBeLive(options.name)),
       options.yes));
-  for (const admin::DatabaseView& view : found) {
-    NEAP_CO_LET(const auto left, co_await admin::DropSetAside(cluster, view.record));
-    for (const catalog::Holder& holder : left.record.holders) AddOnce(away, holder.host);
-  }
-  co_return Outcome{
-      {{"name", options.name}, {"still_held_by", away}},
+  Dropped dropped{
       fmt::format("Dropped the {} that was set aside on {}.\n", options.name, Join(hosts))};
+  for (const admin::DatabaseView& view : found) {
+    dropped.before.push_back(view.record);
+    NEAP_CO_LET(dropped.views.emplace_back(),
+                co_await admin::DropSetAside(cluster, view.record, options.in_archive()));
+  }
+  co_return dropped;
+}
+
+Task<Result<Dropped>> DropListed(admin::Cluster& cluster, const DropOptions& options,
+                                 admin::Partitions records) {
+  const bool already = std::ranges::all_of(records, &catalog::Database::dropped);
+  NEAP_CO_TRY(
+      already ? AgreeToEraseArchive(cluster, options)
+              : Confirm(fmt::format("drop database '{}' and erase all of its data{}", options.name,
+                                    options.archive ? ", in the archive too" : ""),
+                        options.yes));
+  Dropped dropped{fmt::format("{} {}.\n", already ? "Already dropped" : "Dropped", options.name),
+                  records};
+  const auto ask_unless = [&](const Result<>& saved) -> Result<> {
+    if (saved) return {};
+    dropped.unsaved = "the archive may lack some or all of it, and then it can't be restored: " +
+                      saved.error().message;
+    return Confirm(fmt::format("drop '{}', though {}", options.name, dropped.unsaved), options.yes);
+  };
+  if (!options.archive) {
+    NEAP_CO_TRY(ask_unless(admin::CheckHostsCanReadBack(cluster, records.front())));
+    NEAP_CO_TRY(ask_unless(co_await admin::DropOnceArchived(cluster, records)));
+  }
+  NEAP_CO_LET(dropped.views,
+              co_await admin::DropPartitions(cluster, std::move(records), options.in_archive()));
+  co_return dropped;
 }
 
 Task<Result<Outcome>> Drop(admin::Cluster& cluster, const DropOptions& options) {
   NEAP_CO_TRY(CheckCanWrite(options.receipt));
   const Result<admin::Partitions> latest =
       co_await admin::FindLatestPartitions(cluster, options.name);
-  if (options.set_aside ||
-      (!options.receipt && !latest && latest.error().kind == ErrorKind::kNotFound)) {
-    co_return co_await DropSetAside(cluster, options);
-  }
-  NEAP_CO_LET(const admin::Partitions records, latest);
-  const bool dropped = std::ranges::all_of(records, &catalog::Database::dropped);
-  if (!dropped) {
-    NEAP_CO_TRY(Confirm(fmt::format("drop database '{}' and erase all of its data", options.name),
-                        options.yes));
-  }
-  std::string unsaved;
-  const auto ask_unless = [&](const Result<>& saved) -> Result<> {
-    if (saved) return {};
-    unsaved = "the archive may lack some or all of it, and then it can't be restored: " +
-              saved.error().message;
-    return Confirm(fmt::format("drop '{}', though {}", options.name, unsaved), options.yes);
-  };
-  if (!options.archive) {
-    NEAP_CO_TRY(ask_unless(admin::CheckHostsCanReadBack(cluster, records.front())));
-    NEAP_CO_TRY(ask_unless(co_await admin::DropOnceArchived(cluster, records)));
-  }
-  NEAP_CO_LET(const auto views, co_await admin::DropPartitions(cluster, records));
-  if (options.archive) NEAP_CO_TRY(co_await admin::EraseDroppedFromArchive(cluster, options.name));
-  std::string text = fmt::format("{} {}.\n", dropped ? "Already dropped" : "Dropped", options.name);
+  const bool set_aside = options.set_aside || (!options.receipt && !latest &&
+                                               latest.error().kind == ErrorKind::kNotFound);
+  if (!set_aside) NEAP_CO_TRY(latest);
+  NEAP_CO_LET(Dropped dropped, co_await (set_aside ? DropSetAside(cluster, options)
+                                                   : DropListed(cluster, options, *latest)));
+  auto& [text, records, views, unsaved] = dropped;
+  if (options.archive)
+    NEAP_CO_TRY(co_await admin::EraseDroppedFromArchive(
+        cluster, std::string(catalog::WholeName(options.name))));
   if (!unsaved.empty()) text += fmt::format("But {}.\n", unsaved);
   std::vector<NodeName> left;
   std::vector<NodeName> away;
@@ -520,6 +559,7 @@ void AddDbCommands(CLI::App& neap) {
   purge.command.add_flag("--archive", purge.options.archive,
                          "Wait, and erase it from the archive too, with all earlier moments");
   AddReceiptFlag(purge.command, purge.options.receipt);
+  AddYesFlag(purge.command, purge.options.yes);
 
   auto drop = AddNamed(db, "drop", "Erase a database", Drop);
   // Erases replicas that no purge reaches; there is no figure. It is off since a plain drop means

@@ -22,12 +22,22 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // No command can see into these, so every receipt lists them.
 constexpr std::string_view kNotCovered =
-    "This receipt speaks only of files in the hosts' data folders. That data may also remain in:\n"
     "  blocks that a file system or a drive has freed, but not overwritten\n"
     "  snapshots or copies of those folders, disks or machines\n"
     "  memory, swap and core dumps\n"
-    "  whatever the tenant or an operator has read or copied out\n"
-    "The names of the database and its families are not erased.\n";
+    "  whatever the tenant or an operator has read or copied out\n";
+
+std::string NotCovered(bool archive) {
+  return fmt::format(
+      "This receipt speaks only of files in the hosts' data folders{}. That data may also remain "
+      "in:\n{}{}"
+      "  a server or a file that it was imported from\n"
+      "The names of the database and its families are not erased.\n",
+      archive ? ", and of the objects that the archive's store lists" : "", kNotCovered,
+      archive ? "  what that store keeps of deleted objects, and its replicas, which the archive's "
+                "key opens\n"
+              : "");
+}
 
 constexpr std::string_view kOneClock =
     "The hosts are on one machine. The times are by this machine's clock, which no other has "
@@ -39,7 +49,28 @@ struct Receipt {
   std::vector<NodeName> hosts;
   std::vector<std::string> unreached;
   std::string operators_word;
+  std::string of_archive;
 };
+
+// For those of one database. Whatever the store still lists, or could not list, is in `elsewhere`.
+std::string ClaimOfArchive(const admin::Cluster& cluster, const admin::Partitions& records,
+                           const purge::Elsewhere& elsewhere) {
+  const auto& archive = cluster.directory().settings().archive;
+  if (!archive) return "";
+  const bool left = std::ranges::none_of(elsewhere.archived, [&](const purge::Archived& one) {
+    return std::ranges::count(records, one.id, &catalog::Database::id) > 0;
+  });
+  return fmt::format("{} the archive at {}.\n",
+                     left ? "Nor is it in this database's part of" : "It is not known to have left",
+                     archive->store.url);
+}
+
+void AddSource(Receipt& receipt, const catalog::Database& record) {
+  if (record.live_import)
+    receipt.unreached.push_back(
+        fmt::format("the server at {}, which is the source of its live import",
+                    record.live_import->source.address));
+}
 
 std::string Listed(const std::vector<std::string>& lines) {
   return lines.empty() ? "  none\n" : fmt::format("  {}\n", fmt::join(lines, "\n  "));
@@ -56,13 +87,13 @@ Task<Result<>> Write(admin::Cluster& cluster, const OperatingOptions& options,
   NEAP_CO_LET(const Instant created,
               co_await cluster.Persevere([&] { return FirstCreated(cluster.catalog(), record); }));
   const std::string text = fmt::format(
-      "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}\n"
+      "{}Database: {} (id {:016x}, created {})\nChecked:  {}\n\n{}\n{}{}\n"
       "Copies known to the cluster that this did not reach, which may still hold that data:\n{}{}"
       "The cluster knows only of the backups that its own commands made or restored.\n{}\n{}",
       kTitle, catalog::WholeName(record.name), static_cast<std::uint64_t>(*id), FormatTime(created),
-      FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts),
+      FormatTime(receipt.view.asked), receipt.claim, Listed(receipt.hosts), receipt.of_archive,
       Listed(receipt.unreached), receipt.operators_word,
-      receipt.view.on_one_machine ? kOneClock : "", kNotCovered);
+      receipt.view.on_one_machine ? kOneClock : "", NotCovered(!receipt.of_archive.empty()));
   NEAP_CO_LET(const ClusterFile signer, ReadClusterFile(options.cluster_file));
   NEAP_CO_LET(const std::string message, os::SignText(signer.access.credentials, text));
   co_return os::WritePrivateFile(fs::absolute(file), message);
@@ -103,7 +134,8 @@ Result<> Verify(const VerifyOptions& options) {
   std::string verdict =
       "\nThe signature is sound: a member of the cluster wrote the lines above.\n";
   if (text->find(kNotCovered) == std::string::npos)
-    verdict += fmt::format("\nThey were written by a version that left this out:\n{}", kNotCovered);
+    verdict +=
+        fmt::format("\nThey were written by a version that left this out:\n{}", NotCovered(false));
   PrintResult(options.json, {{"text", *text}}, *text + verdict);
   return {};
 }
@@ -136,7 +168,9 @@ Task<Result<>> WritePurgeReceipt(admin::Cluster& cluster, const OperatingOptions
                               FormatTime(purge.requested)),
                   {},
                   purge.elsewhere.Clauses(),
-                  purge.elsewhere.OperatorsWord()};
+                  purge.elsewhere.OperatorsWord(),
+                  ClaimOfArchive(cluster, purge.Records(), purge.elsewhere)};
+  AddSource(receipt, purge.view.record);
   for (const catalog::Database& record : purge.Records()) {
     for (const catalog::Holder& holder : record.holders) AddOnce(receipt.hosts, holder.host);
   }
@@ -154,10 +188,14 @@ Task<Result<>> WriteDropReceipt(admin::Cluster& cluster, const OperatingOptions&
                   {},
                   elsewhere.Clauses(),
                   elsewhere.OperatorsWord()};
+  AddSource(receipt, before.front());
+  admin::Partitions records;
   for (const admin::DatabaseView& view : after) {
+    records.push_back(view.record);
     const auto earlier = std::ranges::find(before, view.record.id, &catalog::Database::id);
     AddDropped(receipt, earlier == before.end() ? view.record : *earlier, view, elsewhere);
   }
+  receipt.of_archive = ClaimOfArchive(cluster, records, elsewhere);
   // One of its folders may have erased a partition, while another has failed.
   std::erase_if(receipt.hosts, [&](const NodeName& host) {
     return std::ranges::any_of(after, [&](const auto& view) { return Holds(view.record, host); });

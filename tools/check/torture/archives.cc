@@ -218,7 +218,8 @@ Task<Result<>> Archives::Restore(const Tenant& tenant, std::optional<Instant> at
 Task<Result<>> Archives::Erase(const Tenant& tenant) {
   const Instant asked = cluster_.world().WallTime();
   const auto erase = [&](Session& session) -> Task<Result<admin::Purge>> {
-    NEAP_CO_LET(admin::Purge purge, co_await admin::PurgeDatabase(session, tenant.name, true));
+    NEAP_CO_LET(admin::Purge purge, co_await admin::PurgeDatabase(session, tenant.name, true,
+                                                                  admin::InArchive::kErased));
     NEAP_CO_TRY(co_await admin::PurgeArchive(session, purge));
     co_return purge;
   };
