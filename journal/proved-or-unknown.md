@@ -37,7 +37,7 @@ All but the last two rows were weighed on paper.
 **Cost.** The figure is null while any such host is away, and after a crash until leftover files are gone: up to a five-hundredth of the interval on a busy host.
 A record that remembers no former holders, as after a rebuild, needs every host to answer. `purges` and `db list --json` list the catalog and ask for the replicas twice.
 A cluster where nobody runs a report has no `last_proved`; `db show` still gives each holder's noted time.
-A host that starts on an old disk and dies again can read as `on time` for up to an interval, beside a null figure. It used to read as `unknown`.
+A host that starts on an old disk and dies again can read as `on time` for up to an interval, beside a null figure. It used to read as `unknown`, and does again since [30.125](bugs/30.125-on-time-beside-an-old-disk.md).
 
 **What a check then found.** A test on real processes, by a model that had not written the rule, got three false figures from its first version.
 

@@ -59,6 +59,11 @@ void FleetMap::Set(const catalog::Database& record) {
   database.has_former_holder = record.holders.size() > record.wanted.size();
   // That one is not among those that report.
   if (database.has_former_holder) database.purged_through = {};
+  // Nor was a disk that has gone back.
+  Instant noted = Instant::max();
+  for (const catalog::Holder& holder : record.holders)
+    noted = std::min(noted, holder.purged_through);
+  if (noted < std::exchange(database.noted_through, noted)) database.purged_through = {};
 }
 
 void FleetMap::SetWanted(DbId id, HostList wanted) {

@@ -73,6 +73,7 @@ class FleetMap {
     bool has_former_holder = false;
     // The latest time that all of its replicas were seen to have purged through, in one round.
     Instant purged_through{};
+    Instant noted_through{};  // The least in its record.
 
     // From the last round of usage reports.
     bool has_survivor = false;  // A replica had stayed up.

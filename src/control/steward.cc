@@ -235,14 +235,20 @@ Task<> Steward::WatchWhileDeaf(catalog::Node host) {
 Task<> Steward::RecordLastPurges(NodeName host) {
   // As of now: soon it may be replaced, and the others purge on without it.
   std::map<DbId, Instant> times;
+  std::map<DbId, Instant> noted;
   const HostIndex index = map_.Index(host);
-  for (const DbId id : map_.hosts()[index].databases)
+  for (const DbId id : map_.hosts()[index].databases) {
     times[id] = map_.databases().at(id).purged_through;
+    noted[id] = map_.databases().at(id).noted_through;
+  }
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
     if (!away_since_.contains(host)) break;
     const auto raise = [&](catalog::Database& record) -> Result<> {
+      // It may have been back meanwhile, on an older disk.
+      const auto seen = map_.databases().find(id);
+      if (seen == map_.databases().end() || seen->second.noted_through < noted.at(id)) return {};
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
       }

@@ -13,7 +13,7 @@ void NoteBeginning(catalog::Database& record, Instant now);
 void NoteReached(catalog::Database& record, Instant reached);
 
 // `host` has found some of the database on its disk, purged through `reached`, though the record
-// had let it go or struck it off. It becomes a holder again.
+// had let it go, struck it off, or noted a later time. It is a holder from then on.
 void NoteFound(catalog::Database& record, const NodeName& host, Instant reached);
 
 // A holder that leaves the in-sync set gets no more rewrites, so it stays at `at_most` or before.

@@ -1,17 +1,35 @@
-// A replica's part in keeping its record true of its own disk: which folder it lies in, and that it
-// is there at all. Nobody else can know that a disk has been replaced, or has gone back in time.
+// A replica's part in keeping its record true of its own disk: which folder it lies in, and how far
+// that is purged. Nobody else can know that a disk has been replaced, or has gone back in time.
 // Likewise only a primary can say what time a purge must reach.
 #include <spdlog/spdlog.h>
 
 #include "base/rare.h"
 #include "io/patience.h"
 #include "purge/former_folders.h"
+#include "purge/grace.h"
 #include "purge/holders.h"
 #include "replication/relayed_swap.h"
 #include "replication/replica.h"
 #include "replication/timing.h"
+#include "schedule/measures.h"
 
 namespace neap::replication {
+namespace {
+
+// How far its disk is purged, if the record says much more. Were this host to go away again, its
+// lateness would go by the record.
+std::optional<Instant> Shortfall(const Store& store, const catalog::Database& record,
+                                 const NodeName& self) {
+  const auto holder = std::ranges::find(record.holders, self, &catalog::Holder::host);
+  const std::optional<Instant> vouched = store.VouchedThrough();
+  if (record.dropped || holder == record.holders.end() || !vouched) return std::nullopt;
+  const Instant reached = std::max(store.setback().Discount(*vouched), purge::GraceFrom(record));
+  if (reached >= holder->purged_through - schedule::Allowance(record.settings.interval))
+    return std::nullopt;
+  return reached;
+}
+
+}  // namespace
 
 bool Replica::Superseded(const catalog::Database& record) const {
   return context_.id && purge::Superseded(record, {context_.self, *context_.id});
@@ -63,6 +81,13 @@ std::optional<catalog::Database> Replica::Correction() const {
       wanted && *wanted > record().settings.purge_before) {
     catalog::Database next = record();
     next.settings.purge_before = *wanted;
+    return next;
+  }
+  if (const auto reached = context_.opened && !estranged_
+                               ? Shortfall(store_, record(), context_.self)
+                               : std::nullopt) {
+    catalog::Database next = record();
+    purge::NoteFound(next, context_.self, *reached);
     return next;
   }
   if (context_.failure || estranged_ || record().removed.empty()) return std::nullopt;

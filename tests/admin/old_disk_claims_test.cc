@@ -98,6 +98,24 @@ TEST_P(OldDiskClaims, AndOnceItsHostIsAwayAgain) {
   ExpectNoFalseClaimFor(1min);
 }
 
+// Bug 30.125.
+TEST_P(OldDiskClaims, NorIsItOnTimeThenIfItsDeadlineHasPassed) {
+  rig.Change([](catalog::Database& record) { record.settings.interval = 30s; });
+  world.RunFor(1min);
+  Claimed();
+  rig.machine(2).LosePower();
+  disk.conditions().name_error_chance = disk.conditions().write_error_chance = 1;
+  disk.conditions().failing_paths = "files/";
+  StartOnTheOldDisk();
+  world.RunFor(2s);
+  rig.machine(2).Kill();
+  ASSERT_THAT(disk.Search("secret-"), Not(IsEmpty()));
+  for (int i = 0; i < 15; ++i, world.RunFor(1s)) {
+    const purge::Account account = rig.Show("acme").Account();
+    ASSERT_TRUE(account.InDoubt() || account.Overdue() > 0s) << i;
+  }
+}
+
 TEST_P(OldDiskClaims, AndFromTheMomentThatItsHostIsReady) {
   rig.machine(2).consensus().conditions().latency = {100ms, 100ms};
   StartOnTheOldDisk();
