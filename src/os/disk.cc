@@ -362,8 +362,7 @@ Result<std::optional<Locked>> Relocate(const Custody& custody) {
 
 class Disk final : public io::Disk {
  public:
-  Disk(Runtime& runtime, Locked locked, std::optional<Subfolder> watched,
-       std::uint64_t memory_bytes)
+  Disk(Runtime& runtime, Locked locked, std::vector<Subfolder> watched, std::uint64_t memory_bytes)
       : threads_(runtime, memory_bytes), locked_(std::move(locked)), watched_(std::move(watched)) {}
 
   Task<Result<std::shared_ptr<io::File>>> Create(std::string path) override {
@@ -432,8 +431,9 @@ class Disk final : public io::Disk {
   Task<Result<>> CheckInPlace() override {
     const Root root = this->root();
     auto remade = co_await threads_.read.Await([root, watched = watched_] {
-      if (watched && root->CheckUnmixed())
-        std::ignore = NoteWhetherReplaced(root->folder(), *watched);
+      if (!watched.empty() && root->CheckUnmixed()) {
+        for (const Subfolder& one : watched) std::ignore = NoteWhetherReplaced(root->folder(), one);
+      }
       return Relocate(*root);
     });
     const std::lock_guard lock(mutex_);
@@ -460,15 +460,18 @@ class Disk final : public io::Disk {
   const Threads threads_;
   mutable std::mutex mutex_;
   Locked locked_;
-  const std::optional<Subfolder> watched_;
+  const std::vector<Subfolder> watched_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<io::Disk>> OpenDisk(Runtime& runtime, const fs::path& folder,
-                                           const Signing& signing, std::optional<Subfolder> watched,
+                                           const Signing& signing, std::vector<Subfolder> watched,
                                            std::uint64_t memory_bytes) {
   NEAP_LET(Locked locked, Lock(folder, signing));
+  // Before anyone reads the notes. The folder may yet turn out to be a stranger's.
+  for (const Subfolder& one : watched)
+    std::ignore = NoteWhetherReplaced(locked.root->folder(), one, /*may_write=*/false);
   return std::make_unique<Disk>(runtime, std::move(locked), std::move(watched), memory_bytes);
 }
 

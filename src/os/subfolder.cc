@@ -7,7 +7,7 @@
 
 namespace neap::os {
 
-Result<> NoteWhetherReplaced(const HeldFolder& root, const Subfolder& subfolder) {
+Result<> NoteWhetherReplaced(const HeldFolder& root, const Subfolder& subfolder, bool may_write) {
   const std::uint64_t outer = PlaceOf(root.path());
   const std::uint64_t inner = PlaceOf(root.path() / subfolder.name);
   NEAP_LET(const bool in_place, root.InPlace());
@@ -26,7 +26,7 @@ Result<> NoteWhetherReplaced(const HeldFolder& root, const Subfolder& subfolder)
   if (noted && noted->starts_with(start)) return root.Rename(name, subfolder.if_replaced);
 
   // There is none yet, or it was copied here with the whole folder.
-  if (inner == 0) return {};
+  if (inner == 0 || !may_write) return {};
   NEAP_LET(const Descriptor file, root.Open(name, O_WRONLY | O_CREAT | O_TRUNC | O_DSYNC));
   NEAP_TRY(WriteAt(file, 0, places, name));
   return root.Sync("");

@@ -17,7 +17,8 @@ struct Subfolder {
   std::string if_replaced;
 };
 
-// It blocks, and any thread may call it.
-Result<> NoteWhetherReplaced(const HeldFolder& root, const Subfolder& subfolder);
+// It blocks, and any thread may call it. Unless `may_write`, it only renames a note that is there.
+Result<> NoteWhetherReplaced(const HeldFolder& root, const Subfolder& subfolder,
+                             bool may_write = true);
 
 }  // namespace neap::os

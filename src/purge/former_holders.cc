@@ -37,8 +37,8 @@ std::string Unread::Clause() const {
                          ToString(folder));
     case Why::kFilesReplaced:
       return fmt::format(
-          "{} has had its folder `files` replaced. Put the old one back, or wipe it and delete the "
-          "note `files-was-replaced`",
+          "{} has had its folder `files` replaced, or `log` or `checkpoints`. Put the old one "
+          "back, or wipe it and delete the note beside it, such as `files-was-replaced`",
           host);
     case Why::kUntold:
       return fmt::format("{} has yet to tell the catalog which folders it has had", host);

@@ -60,9 +60,27 @@ def test_a_folder_that_arrives_under_a_running_host_is_left_whole(start_cluster,
     assert what_host_0_has(cluster).get("key") == b"value"
     # Nothing tells host-1 that its old `files` was deleted, and not moved aside.
     assert cluster.json("db", "show", "acme")["purged_through"] is None
-    (cluster.dir / "host-1" / "files-was-replaced").unlink()
+    for part in ("files", "log", "checkpoints"):
+        (cluster.dir / "host-1" / f"{part}-was-replaced").unlink()
     wait_until(lambda: cluster.json("db", "show", "acme")["purged_through"])
     assert "every copy" in cluster.neap("db", "purge", "acme", "--wait")
+
+
+@pytest.mark.parametrize("part", ["log", "checkpoints"])
+def test_a_purge_names_a_host_whose_log_is_not_mounted(cluster, tmp_path, part):
+    """Bug 30.173."""
+    cluster.create("acme").set("secret", "x")
+    folder = Path(cluster.node("host-1")["dir"])
+    wait_until((folder / f"{part}-place").exists)
+    cluster.kill("host-1")
+    shutil.move(folder / part, tmp_path / "unmounted")
+    (folder / part).mkdir()
+    cluster.up()
+    assert "host-1 has had its folder" in cluster.neap("db", "purge", "acme", "--wait")
+    assert cluster.json("db", "show", "acme")["purged_through"] is None
+
+    (folder / f"{part}-was-replaced").unlink()
+    wait_until(lambda: "every copy" in cluster.neap("db", "purge", "acme", "--wait"))
 
 
 @pytest.mark.parametrize("in_place", [True, False])

@@ -121,9 +121,10 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
     }
     if (ready) answering.push_back(path);
     auto disk = ready.and_then([&] {
-      return os::OpenDisk(
-          runtime, path, host::SignatureBytes,
-          os::Subfolder{host::kFilesFolder, host::kFilesPlace, host::kFilesReplaced});
+      std::vector<os::Subfolder> watched;
+      for (const auto& one : host::kWatchedFolders)
+        watched.push_back({one.name, one.place, one.replaced});
+      return os::OpenDisk(runtime, path, host::SignatureBytes, std::move(watched));
     });
     const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {

@@ -80,8 +80,12 @@ Task<> Checkup::Run() {
 }
 
 Task<> Checkup::LookForReplacedFiles() {
-  const auto note = co_await disk_.Open(kFilesReplaced);
-  if (note || note.error().kind == ErrorKind::kNotFound) files_replaced_ = note.has_value();
+  for (const WatchedFolder& folder : kWatchedFolders) {
+    const auto note = co_await disk_.Open(folder.replaced);
+    if (note) files_replaced_ = true;
+    if (note || note.error().kind != ErrorKind::kNotFound) co_return;
+  }
+  files_replaced_ = false;
 }
 
 // A replica that takes no part is evicted at once, unless too few others are left. One that has
