@@ -132,6 +132,20 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Most hosts cannot reach etcd, so no database can fail over."}
 
+      - alert: NeapCatalogMemberDown
+        expr: max(neap_host_etcd_members_down) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} of etcd's members do not answer."}
+
+      - alert: NeapCatalogAtRisk
+        expr: >-
+          max(neap_host_etcd_members_down > 0
+              and 2 * (neap_host_etcd_members_down + 1) >= neap_host_etcd_members)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "If one more member of etcd is lost, no database can fail over."}
+
       - alert: NeapCatalogWoundBack
         expr: sum(neap_host_catalog_wound_back) > 0
         for: 1m

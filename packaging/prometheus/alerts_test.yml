@@ -99,6 +99,27 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The catalog is older than the replicas on 1 hosts."}
 
+  - name: one of etcd's five members dies, and then another
+    interval: 1m
+    input_series:
+      - {series: 'neap_host_etcd_members{instance="a"}', values: '5x30'}
+      - {series: 'neap_host_etcd_members_down{instance="a"}', values: '0 1x19 2x10'}
+      - {series: 'neap_host_etcd_members{instance="b"}', values: '0x30'}
+      - {series: 'neap_host_etcd_members_down{instance="b"}', values: '0x30'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: NeapCatalogAtRisk, exp_alerts: []}
+      - eval_time: 20m
+        alertname: NeapCatalogMemberDown
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "1 of etcd's members do not answer."}
+      - eval_time: 28m
+        alertname: NeapCatalogAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "If one more member of etcd is lost, no database can fail over."
+
   - name: etcd comes back empty, and one of two hosts has restarted
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ namespace {
 using Json = EtcdGateway::Json;
 
 constexpr Duration kLeaderAskLimit = 2s;
+constexpr Duration kRosterLimit = 1s;
 
 Task<Etcd::Member> Describe(EtcdGateway& gateway, std::size_t endpoint) {
   Etcd::Member member{.address = gateway.endpoints()[endpoint].address};
@@ -26,14 +27,38 @@ Task<Etcd::Member> Describe(EtcdGateway& gateway, std::size_t endpoint) {
   co_return member;
 }
 
-}  // namespace
-
-Task<std::vector<Etcd::Member>> Etcd::Members() {
-  std::vector<Task<Member>> members;
-  while (members.size() < gateway_.endpoints().size()) {
-    members.push_back(Describe(gateway_, members.size()));
+Task<std::vector<Etcd::Member>> DescribeAll(EtcdGateway& gateway) {
+  std::vector<Task<Etcd::Member>> members;
+  while (members.size() < gateway.endpoints().size()) {
+    members.push_back(Describe(gateway, members.size()));
   }
   return WhenAll(std::move(members));
+}
+
+}  // namespace
+
+// One that is silent may have been replaced since this process was given the addresses.
+Task<std::vector<Etcd::Member>> Etcd::Members() {
+  std::vector<Member> members = co_await DescribeAll(gateway_);
+  if (std::ranges::all_of(members, &Member::up) || std::ranges::none_of(members, &Member::up))
+    co_return members;
+  const Result<EtcdRoster> roster = co_await io::WithTimeout(runtime_, kRosterLimit, ReadRoster());
+  if (!roster) co_return members;
+  const auto unlisted = [&](const Member& one) {
+    return std::ranges::count(roster->members, one.address, &EtcdRoster::Member::client) == 0;
+  };
+  // Then it knows them by other addresses than their own.
+  if (std::ranges::any_of(members, [&](const Member& one) { return one.up && unlisted(one); }))
+    co_return members;
+  for (const EtcdRoster::Member& listed : roster->members) {
+    const auto gone = std::ranges::find_if(members, unlisted);
+    if (gone == members.end() || !listed.started() ||
+        std::ranges::count(members, listed.client, &Member::address) > 0)
+      continue;
+    Etcd successor(runtime_, network_, {{listed.client}});
+    *gone = co_await Describe(successor.gateway_, 0);
+  }
+  co_return members;
 }
 
 std::vector<std::string> Etcd::Addresses() const {

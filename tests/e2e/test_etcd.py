@@ -379,6 +379,17 @@ def test_a_dead_member_and_an_alarm_are_reported(cluster):
     wait_until(lambda: "NOSPACE" in "".join(etcd_findings(cluster)))
 
 
+def test_the_metrics_count_dead_members(cluster):
+    """Bug 30.155."""
+    def gauge(name):
+        pages = [cluster.get(host) for host in cluster.names("host")]
+        return max(int(page.partition(f"\nneap_host_{name} ")[2].split()[0]) for page in pages)
+
+    wait_until(lambda: gauge("etcd_members") == 3 and gauge("etcd_members_down") == 0)
+    cluster.kill("etcd-1")
+    wait_until(lambda: gauge("etcd_members_down") == 1)
+
+
 def test_doctor_names_a_certificate_of_etcd_that_is_ending(start_cluster, tmp_path, port):
     cluster = start_cluster("--workers", 0)
     shutil.copytree(cluster.dir / "credentials", tmp_path / "authority")
@@ -491,12 +502,15 @@ def test_a_member_is_given_another_machine(tmp_path, port):
                  for config in tmp_path.glob("machines/*/*.toml")}
         wait_until(lambda: all_up(cluster))
         tenant = cluster.create("acme")
+        earlier = shutil.copy(cluster.file, tmp_path / "earlier.json")
         nodes["etcd-1"].kill()
         assert "no member named 'host-0'" in refusal(*replace, "host-0", "--to", "127.0.0.4")
         for _ in range(2):
             neap(*replace, "etcd-1", "--to", "127.0.0.4")
         running.enter_context(serving(tmp_path / "machines/127.0.0.4/etcd-1.toml"))
         wait_until(lambda: members_up(cluster) == 3)
+        # Bug 30.157. A dashboard that is running has the earlier addresses too.
+        wait_until(lambda: "3 of 3 etcd" in neap("status", "--cluster", earlier).stdout)
 
         nodes["etcd-0"].kill()
         cluster.run("db", "set", "acme", "--interval", "1h")

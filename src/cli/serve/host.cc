@@ -165,7 +165,7 @@ class HostService final : public Service {
     const redis::DeskCounters desks = co_await host_.CountDesks();
     co_return HostMetrics(report, census, desks, host_.busiest(),
                           host_.replicas().context().directory.settings(), catalog_reachable_,
-                          network_.dials());
+                          etcd_members_, network_.dials());
   }
 
  private:
@@ -176,14 +176,24 @@ class HostService final : public Service {
     const auto probe =
         co_await io::WithTimeout(context.runtime, kProbeLimit, context.catalog.Get(DbId{}));
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
+    // One host asks for all. A scrape does not wait for a member that hangs.
+    if (context.directory.controller() != context.self) {
+      etcd_members_.clear();
+    } else if (asking_.empty()) {
+      asking_.Spawn(AskMembers(context.catalog.consensus()));
+    }
   }
+
+  Task<> AskMembers(io::Consensus& etcd) { etcd_members_ = co_await etcd.Members(); }
 
   const os::Network& network_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
   bool catalog_reachable_ = false;
+  std::vector<io::Consensus::Member> etcd_members_;
   bool accounted_ = false;
+  Scope asking_;
 };
 
 }  // namespace

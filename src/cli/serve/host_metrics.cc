@@ -165,10 +165,14 @@ std::string HostMetrics(const host::HostReport& report, const host::Census& cens
                         const redis::DeskCounters& desks,
                         const host::UsageRecorder::Busiest& busiest,
                         const catalog::ClusterSettings& settings, bool catalog_reachable,
+                        std::span<const io::Consensus::Member> etcd,
                         const os::Network::Dials& dials) {
   Metrics metrics("neap_host_");
   AddState(metrics, report);
   metrics.Gauge("catalog_reachable", "1 if etcd answers it.", catalog_reachable);
+  metrics.Gauge("etcd_members", "The members of etcd, if it is the controller.", etcd.size());
+  metrics.Gauge("etcd_members_down", "Those that do not answer it.",
+                std::ranges::count(etcd, false, &io::Consensus::Member::up));
   metrics.Count("etcd_dials", "Connections that it began to etcd.", dials.to_servers);
   metrics.Count("peer_dials", "Connections that it began to hosts and workers.", dials.to_nodes);
   AddCensus(metrics, census);
