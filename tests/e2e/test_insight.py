@@ -260,3 +260,18 @@ def test_a_worker_that_was_stopped_leaves_the_pool_until_it_starts(start_cluster
     assert cluster.json("status")["pool"]["workers"] == 1
     cluster.up()
     wait_until(lambda: cluster.json("status")["pool"]["up"] == 2)
+
+
+def test_status_says_when_a_pool_that_is_large_enough_is_busy(start_cluster):
+    """Bug 29.80."""
+    cluster = start_cluster("--workers", 1, "--worker-rate", "64KiB", "--interval", "1h")
+    names = [f"db{number}" for number in range(3 * cluster.json("status")["pool"]["slots"])]
+    for name in names:
+        fill(cluster.create(name), 100, size=4000)
+
+    def busy():
+        for name in names:
+            cluster.run("db", "purge", name)
+        return "every slot is busy now; on average" in cluster.neap("status")
+
+    wait_until(busy)

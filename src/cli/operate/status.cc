@@ -72,8 +72,12 @@ std::string PoolClause(const Health& health) {
   if (!health.fullness()) return paused + need + "; its speed is not yet measured";
   const std::string resting =
       pool.resting > 0 ? fmt::format(", with {} back", Count(pool.resting, "more worker")) : "";
-  return fmt::format("{}{:.0f}% full: {} of {}/s{}", paused, 100 * *health.fullness(), need,
-                     FormatSize(*pool.capacity), resting);
+  // The share is of the jobs' usual need, and says nothing of a catch-up.
+  const bool busy =
+      pool.queued > 0 && std::ceil(pool.slots_in_use) >= static_cast<double>(pool.slots);
+  return fmt::format("{}{}{:.0f}% full: {} of {}/s{}", paused,
+                     busy ? "every slot is busy now; on average " : "", 100 * *health.fullness(),
+                     need, FormatSize(*pool.capacity), resting);
 }
 
 std::string CatalogClause(const Health& health) {
