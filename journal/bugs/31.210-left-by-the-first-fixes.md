@@ -1,5 +1,4 @@
-# 31.210, 31.211, 31.222, 31.223 and 31.230 to 31.232 (open)
-# 31.210, 31.211, 31.223 and 31.231 to 31.233
+# 31.211, 31.223, 31.231 and 31.232 (open)
 
 **Found by** tests of the first fixes for 0.7, by models that had not written them. Those in the table are open, and their causes are from reading.
 Each fix was kept, since the bug that it cured was worse.
