@@ -194,6 +194,8 @@ class Attempt final : public Transaction, public internal::Linked {
   [[nodiscard]] bool may_grow() const { return grows_.value_or(true); }
   [[nodiscard]] bool has_writes() const { return !writes_.empty(); }
   [[nodiscard]] std::string_view writes() const { return writes_; }
+  // The most that they add to the memtable, but for its bookkeeping.
+  [[nodiscard]] std::size_t growth_bytes() const { return writes_.size() + patched_bytes_; }
   [[nodiscard]] Bytes TakeWrites();
   // For one of those. Its family's TTL has been applied, and must not be taken for its own.
   void PutBack(FamilyIndex family, const table::Entry& entry) { Add(family, entry); }

@@ -116,7 +116,7 @@ struct Engine::Parts {
   [[nodiscard]] bool MustVet(Intent intent, const Attempt& attempt);
   Task<Result<>> Vet(Intent intent, Attempt& attempt);
   [[nodiscard]] bool MustWaitToWrite(Intent intent) const;
-  Task<Result<>> AwaitWrite(Intent intent);
+  Task<Result<>> AwaitWrite(Intent intent, std::size_t bytes = 0);
   [[nodiscard]] bool MustWaitForTurn(const Attempt& attempt) const;
   Result<LogIndex> Log(Attempt& attempt, const Intent& intent, Sleepers::Stay* stay);
   LogIndex Append(Attempt& attempt);
@@ -329,7 +329,10 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, std::optiona
     Verdict verdict;
     for (bool large = attempt.writes().size() >= kLargeWriteBytes;;) {
       // Any number of others may have been let in with it, and have logged while it waited.
-      run.needs_room = large && (turn.held() || attempt.overtaken());
+      // Other databases' writes may have filled the host since, too.
+      const std::size_t growth_bytes = attempt.growth_bytes();
+      const bool lacks_room = growth_bytes >= kLargeWriteBytes && throttle.LacksRoom(growth_bytes);
+      run.needs_room = lacks_room || (large && (turn.held() || attempt.overtaken()));
       Examine(attempt, turn, run);
       run.torn |= misled;
       verdict = Decide(run);
@@ -339,7 +342,8 @@ Task<Result<LogIndex>> Engine::Parts::Try(Intent intent, Body body, std::optiona
         if (run.worked <= kOneMoment && !series.has_given_way) series.giving_way_since.reset();
       } else if (verdict.step == kAwaitRoom) {
         large = false;
-        if (MustWaitToWrite(intent)) NEAP_CO_TRY(co_await AwaitWrite(intent));
+        if (lacks_room || MustWaitToWrite(intent))
+          NEAP_CO_TRY(co_await AwaitWrite(intent, lacks_room ? growth_bytes : 0));
         if (intent.grows && MustVet(intent, attempt)) NEAP_CO_TRY(co_await Vet(intent, attempt));
       } else {
         break;
@@ -397,9 +401,9 @@ bool Engine::Parts::MustWaitToWrite(Intent intent) const {
   return intent.writes && (throttle.engaged() || intent.meter->backlogged());
 }
 
-Task<Result<>> Engine::Parts::AwaitWrite(Intent intent) {
+Task<Result<>> Engine::Parts::AwaitWrite(Intent intent, std::size_t bytes) {
   if (intent.meter->backlogged()) co_await intent.meter->AwaitCommits();
-  if (throttle.engaged()) co_return co_await throttle.Wait();
+  if (throttle.engaged() || throttle.LacksRoom(bytes)) co_return co_await throttle.Wait(bytes);
   co_return {};
 }
 

@@ -37,6 +37,7 @@ class Flusher {
   Task<Result<Snapshot>> TakeSnapshotAfter(Editor::Step first);
 
   [[nodiscard]] const MemoryBudget::Account& account() const { return account_; }
+  [[nodiscard]] MemoryBudget::Account& account() { return account_; }
   // In memtables: the unflushed writes, less as much of the running flush as it should have done by
   // now. It does not jump when a flush ends. Zero if there is no flush to judge by.
   [[nodiscard]] double Backlog() const;

@@ -47,6 +47,9 @@ class Journal {
   [[nodiscard]] virtual bool OutOfSlack() const { return false; }
   // The size to which all of those let a database grow regardless, since others have filled them.
   [[nodiscard]] virtual std::uint64_t CeilingBytes() const { return 0; }
+  // The greatest that the log's entries put on the memory of a host with a copy, if it logged so
+  // much more. See Fullness::PressureOn.
+  [[nodiscard]] virtual double CopiesPressure(std::size_t /*more_bytes*/) const { return 0; }
   // Of a partition: the limit of the whole database, of which Settings::max_bytes is its share.
   [[nodiscard]] virtual std::optional<std::uint64_t> WholeMaxBytes() const { return std::nullopt; }
 

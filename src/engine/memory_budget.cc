@@ -10,7 +10,21 @@ double Ratio(std::size_t part, std::size_t whole) {
   return static_cast<double>(part) / static_cast<double>(whole);
 }
 
+// Those within their share go on while a reserve lasts, and then within a part of it. A write of
+// the largest size may have come just before the others were stopped.
+constexpr std::uint64_t kLastShareDivisor = 8;
+constexpr std::uint64_t kLeastReserveBytes = 64 * kMiB;
+
 }  // namespace
+
+// A share is of the limit. One of what is held would rise with the writes of those that it spares.
+double Fullness::PressureOn(std::uint64_t held_bytes) const {
+  if (bytes <= limit_bytes || limit_bytes == 0) return 0;
+  std::uint64_t share_bytes = limit_bytes / std::max<std::uint64_t>(holders, 1);
+  const std::uint64_t reserve_bytes = std::max(limit_bytes / 4, kLeastReserveBytes);
+  if (bytes - limit_bytes >= (limit_bytes / 2) + reserve_bytes) share_bytes /= kLastShareDivisor;
+  return held_bytes > share_bytes ? 2 * (Ratio(bytes, limit_bytes) - 1) : 0;
+}
 
 MemoryBudget::Account::Account(MemoryBudget& budget, std::function<void()> flush)
     : budget_(budget), flush_(std::move(flush)) {}
@@ -46,12 +60,15 @@ void MemoryBudget::Account::Evict() {
   flush_();
 }
 
-double MemoryBudget::Account::pressure() const {
+void MemoryBudget::Account::Relieve() {
+  if (staying_bytes_ > 0) Evict();
+}
+
+double MemoryBudget::Account::pressure(std::size_t more_bytes) const {
   // One memtable being flushed and another being filled is normal.
   const double own = Ratio(bytes_, budget_.limits_.flush_bytes) - 2;
-  // A full host slows only those that hold at least their share of it.
-  if (bytes_ * budget_.holders_ < budget_.bytes_) return own;
-  return std::max(own, 2 * (Ratio(budget_.bytes_, budget_.limits_.host_bytes) - 1));
+  const Fullness host{budget_.bytes_, budget_.limits_.host_bytes, budget_.holders_};
+  return std::max(own, host.PressureOn(bytes_ + more_bytes));
 }
 
 }  // namespace neap::engine

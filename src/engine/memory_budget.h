@@ -2,12 +2,23 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 
 #include "base/ids.h"
 #include "base/task.h"
 
 namespace neap::engine {
+
+// How much of a limit on memory some databases hold between them.
+struct Fullness {
+  std::uint64_t bytes = 0;
+  std::uint64_t limit_bytes = 0;
+  std::uint64_t holders = 0;
+
+  // On one that would hold that many with its next write. It is slowed above 0, and waits from 1.
+  [[nodiscard]] double PressureOn(std::uint64_t held_bytes) const;
+};
 
 // It must outlive its accounts.
 class MemoryBudget {
@@ -32,8 +43,10 @@ class MemoryBudget {
     void Set(std::size_t active_bytes, std::size_t frozen_bytes);
 
     [[nodiscard]] std::size_t bytes() const { return bytes_; }
-    // Writers are slowed above 0, and refused from 1.
-    [[nodiscard]] double pressure() const;
+    // On a write of that size. Writers are slowed above 0, and refused from 1.
+    [[nodiscard]] double pressure(std::size_t more_bytes = 0) const;
+    // Asks for a flush, unless all that it holds is on its way out.
+    void Relieve();
 
    private:
     friend class MemoryBudget;

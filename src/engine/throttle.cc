@@ -42,34 +42,41 @@ double Throttle::PilePressure() const {
          (kSlowestAtRuns - kSlowAtRuns);
 }
 
+double Throttle::RoomPressure(std::size_t bytes) const {
+  return std::max(flusher_.account().pressure(bytes), context_.journal.CopiesPressure(bytes));
+}
+
 // Memory alone falls by a memtable at the end of each flush, so a writer that followed it would
 // race and crawl by turns. The backlog holds it to the speed of the flushes.
-double Throttle::MemoryPressure() const {
-  return std::max(flusher_.account().pressure(),
+double Throttle::MemoryPressure(std::size_t bytes) const {
+  return std::max(RoomPressure(bytes),
                   (flusher_.Backlog() - kSlowAtBacklog) / (kSlowestAtBacklog - kSlowAtBacklog));
 }
 
-bool Throttle::Stopped() const {
+bool Throttle::Piled() const {
   const std::size_t most_runs = agenda_.merge_failure().empty() ? kRefuseAtRuns : kSlowestAtRuns;
-  return flusher_.account().pressure() >= 1 || agenda_.tallest_pile() >= most_runs;
+  return agenda_.tallest_pile() >= most_runs;
 }
 
-Task<Result<>> Throttle::Wait() {
+Task<Result<>> Throttle::Wait(std::size_t bytes) {
   io::Runtime& runtime = context_.shared.runtime;
   ++context_.shared.counters.writes_slowed;
   const Uptime deadline = runtime.Now() + kLongestWait;
   const Semaphore::Permit first_in_line = co_await line_.Acquire();
-  while (engaged()) {
+  while (engaged() || LacksRoom(bytes)) {
     files::Errands& errands = context_.shared.store.errands();
     errands.Hurry(context_.db, files::Purpose::kFlush);
     if (PoolPressure() > 0) errands.Hurry(context_.db, files::Purpose::kJob);
     const Uptime now = runtime.Now();
-    const Duration wait = Stopped() ? kPoll : next_turn_ - now;
+    // Others may hold the rest for long, and then only a flush brings it back under its share.
+    const bool lacks_room = LacksRoom(bytes);
+    if (lacks_room) flusher_.account().Relieve();
+    const Duration wait = lacks_room || Piled() ? kPoll : next_turn_ - now;
     if (wait <= kSlack) break;
     if (now >= deadline) {
       Rare<"engine: write refused">();
       ++context_.shared.counters.writes_refused;
-      co_return Fail(ErrorKind::kUnavailable, "writes are held back: {}", Cause());
+      co_return Fail(ErrorKind::kUnavailable, "writes are held back: {}", Cause(bytes));
     }
     co_await io::Sleep(runtime, std::min(wait, kPoll));
   }
@@ -96,8 +103,8 @@ void Throttle::Charge(std::size_t bytes) {
                std::min(Scale(1s, static_cast<double>(bytes) / bytes_per_s), kLongestTurn);
 }
 
-std::string Throttle::Cause() const {
-  const bool by_pool = PoolPressure() >= MemoryPressure();
+std::string Throttle::Cause(std::size_t bytes) const {
+  const bool by_pool = PoolPressure() >= MemoryPressure(bytes);
   const std::string& failure = by_pool ? agenda_.merge_failure() : flusher_.failure();
   std::string cause =
       fmt::format("{} bytes in memory are waiting to be flushed", flusher_.account().bytes());
@@ -107,6 +114,8 @@ std::string Throttle::Cause() const {
   } else if (by_pool) {
     cause = fmt::format("{} dead bytes are waiting for the compaction pool to reclaim them",
                         dead_space_.dead_bytes());
+  } else if (context_.journal.CopiesPressure(bytes) >= MemoryPressure(bytes)) {
+    cause += ", and a host with a copy of them is short of memory";
   }
   return failure.empty() ? cause : fmt::format("{} ({})", cause, failure);
 }

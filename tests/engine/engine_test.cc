@@ -514,6 +514,28 @@ TEST(PressureTest, TheCacheMakesRoomForWhatManyFilesNeed) {
   EXPECT_LT(rig.shared().cache.size_bytes(), kMiB - (Files(db.manifest).size() * kKiB / 2));
 }
 
+// Bug 30.90. None of them holds more than the others.
+TEST(PressureTest, ManyDatabasesTogetherKeepToTheHostsLimit) {
+  constexpr std::size_t kHostBytes = 8 * kMiB;
+  for (const std::size_t value_bytes : {8 * kKiB, kMiB}) {
+    std::vector<Writer> hard(48, {.pause = 1ms, .value_bytes = value_bytes});
+    Writer quiet{.pause = 50ms, .value_bytes = 10};
+    Rig rig({.memory = {.host_bytes = kHostBytes, .flush_bytes = kHostBytes / 4}});
+    std::vector<Stored*> databases;
+    while (databases.size() <= hard.size()) databases.push_back(&rig.Create({}));
+    rig.host().disk().conditions().capacity_bytes = 0;
+    for (std::size_t i = 0; i < hard.size(); ++i) rig.host().Spawn(hard[i].Run(rig, *databases[i]));
+    rig.host().Spawn(quiet.Run(rig, *databases.back()));
+    rig.world.RunFor(10s);
+    EXPECT_LT(rig.shared().memory.bytes(), kHostBytes * 7 / 4) << value_bytes;
+    EXPECT_THAT(quiet.errors, IsEmpty());
+
+    rig.host().disk().conditions() = {};
+    const std::uint64_t written = hard.back().written;
+    EXPECT_TRUE(rig.world.RunUntil([&] { return hard.back().written > written; }));
+  }
+}
+
 TEST(PressureTest, MemoryStaysBoundedWhileFlushesFail) {
   Writer hard;
   Writer quiet{.pause = 50ms, .value_bytes = 10};

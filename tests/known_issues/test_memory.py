@@ -1,7 +1,6 @@
 """Loads that take more of a host's memory than it has allowed."""
 
 import contextlib
-import os
 import resource
 import time
 
@@ -10,7 +9,7 @@ import pytest
 import resp
 from cluster import Cluster, alive, background, memory_bytes
 from open_bugs import CONTROL, open_bug
-from rig import Rig, given, within
+from rig import Rig, given
 
 MIB = 1 << 20
 
@@ -28,11 +27,6 @@ def peak_mib(c):
     """The most memory that any host has had."""
     assert all((alive(node["pid"]) for node in c.nodes("host"))), "a host has died"
     return max((memory_bytes(node["pid"], "VmHWM") for node in c.nodes("host"))) // MIB
-
-
-def sparse_bitmap(key, bits=100000000):
-    """Makes a value of 12.5 MB that is nearly all zeros."""
-    return [("SETBIT", key, 1000, 1), ("SETBIT", key, bits, 1)]
 
 
 def refusals(replies):
@@ -61,37 +55,6 @@ def neighbour(c, host="host-0"):
 
 def longest(writes):
     return max((seconds for seconds, _ in writes))
-
-
-@pytest.mark.under_load
-@open_bug("30.90", every_time=False)
-def test_many_writers_pass_the_hosts_limit_on_unflushed_writes():
-    """96 databases each have one client, which writes sparse bitmaps faster than they are
-    flushed and waits for each reply. Writers are slowed from `memory`, and refused from 1.5
-    times that (docs/engine.md, "Slowing writers"), so hosts keep within their memory. Each host
-    passes twice its allowance in seconds, where this case stops, and goes on to over 5 GB. With
-    CONTROL=1 all write to one database.
-
-    Cause: MemoryBudget::Account::pressure spares whoever holds less than the average, and their
-    writes raise the average. So all creep up to their own limit of 192 MiB. Throttle::Charge
-    slows nobody, since it weighs a patch and not its result."""
-    with Cluster(interval="7d", **SMALL_HOSTS) as c:
-        names = [f"tenant-{number}" for number in range(96)]
-        c.create(*names)
-
-        def writer(db):
-            def write(stop):
-                with c.connect(db, timeout=60) as client:
-                    while not stop.is_set():
-                        client.pipeline(sparse_bitmap(os.urandom(8).hex()))
-
-            return write
-
-        with background(*(writer(names[0] if CONTROL else db) for db in names)):
-            within(15, lambda: peak_mib(c) > 2 * ALLOWED_MIB, pause=0.1)
-        figures = f"a host took {peak_mib(c)} MiB, and is allowed {ALLOWED_MIB}"
-        assert peak_mib(c) <= ALLOWED_MIB, figures
-        return figures
 
 
 @pytest.mark.under_load
