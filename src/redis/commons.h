@@ -40,6 +40,7 @@ struct Presence {
   // then.
   Semaphore listing{1};
   std::weak_ptr<ClientListing> next_listing;
+  tenancy::Window fanned_out;  // See redis/fan_out.h.
   // Subscribers, by how many bytes they had unread at their last message.
   std::map<std::pair<std::size_t, ConnectionId>, Session*> laggards;
   std::map<ConnectionId, Subscriber> subscribers;

@@ -4,6 +4,7 @@
 #include "base/rare.h"
 #include "redis/arguments.h"
 #include "redis/blocking.h"
+#include "redis/fan_out.h"
 #include "redis/listed_slots.h"
 #include "redis/merged_listing.h"
 #include "redis/reply_reader.h"
@@ -13,7 +14,6 @@
 namespace neap::redis {
 namespace {
 
-constexpr std::size_t kPartitionsAtOnce = 64;
 // A page ends where the first partition's part of it does, and the others' further keys are read
 // again. With fewer keys from each, most would be.
 constexpr std::size_t kLeastScannedKeys = 16;
@@ -46,6 +46,7 @@ class Coverage {
   [[nodiscard]] std::string& refusal() { return refusal_; }
 
  private:
+  [[nodiscard]] std::size_t RequestBytes() const;
   Task<Result<>> AskAll(const SlotSet& wanted, const Taker& take);
   Task<Result<>> Ask(const SlotMap& map, PartitionIndex partition, std::size_t room_bytes,
                      const Taker& take);
@@ -55,6 +56,7 @@ class Coverage {
   Access access_;
   std::size_t room_bytes_;
   bool repeat_;
+  bool begun_ = false;
   SlotSet covered_;
   std::string refusal_;
   Semaphore taking_{1};
@@ -76,6 +78,12 @@ Task<Result<>> Coverage::Run(SlotSet wanted, Taker take) {
   }
 }
 
+std::size_t Coverage::RequestBytes() const {
+  std::size_t bytes = 0;
+  for (const std::string_view word : step_.args) bytes += word.size() + sizeof(word);
+  return bytes;
+}
+
 Task<Result<>> Coverage::AskAll(const SlotSet& wanted, const Taker& take) {
   const std::shared_ptr<const SlotMap> map = session_.tenant->map();
   std::vector<PartitionIndex> left;
@@ -94,7 +102,8 @@ Task<Result<>> Coverage::AskAll(const SlotSet& wanted, const Taker& take) {
     large.push_back(left[i]);
     co_return {};
   };
-  const Result<> asked = co_await ForEach(left.size(), kPartitionsAtOnce, ask);
+  const Result<> asked = co_await FanOut(
+      session_, {left.size(), RequestBytes(), /*begun=*/std::exchange(begun_, true)}, ask);
   if (!asked) co_return Failure(doubt.value_or(asked.error()));
   for (const PartitionIndex partition : large)
     NEAP_CO_TRY(co_await Ask(*map, partition, room_bytes_, take));
@@ -114,7 +123,13 @@ Task<Result<>> Coverage::Ask(const SlotMap& map, PartitionIndex partition, std::
   // A count takes a request for each of its pages.
   for (engine::Tally tally; refusal_.empty(); words[1] = *tally.next) {
     PendingBatch steps;
-    steps.Add(access_, step_.family, words);
+    if (RequestBytes() < kGradualBytes) {
+      steps.Add(access_, step_.family, words);
+    } else {
+      tenancy::Pace pace(session_.seat.pace.line());
+      const Breather breathe = [&pace](std::size_t bytes) { return pace.Breathe(bytes); };
+      co_await steps.AddGradually(access_, step_.family, words, breathe);
+    }
     const Sending sending{.repeat = std::exchange(repeat_, true)};
     NEAP_CO_LET(footer, co_await RunInPartition(session_, steps, header, sending, reply));
     if (footer.must_resend()) co_return {};

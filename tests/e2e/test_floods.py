@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 
 from floods import KIB, MIB, NOISE, Flood, Neighbour, invent, learn_commands, pour, stock
-from resp import OK, encode, log_in
+from harness import PASSWORD
+from resp import OK, encode, is_error, log_in
 from test_stalls import STUCK
 from tools.local_cluster import wait_until
 
@@ -189,6 +190,27 @@ def test_a_flood_of_jobs_on_large_values(start_cluster):
 
     wait_until(all_rewritten, timeout=300)
     assert bench.read_epochs() == bench.epochs
+
+
+@pytest.mark.release_only
+def test_commands_for_all_partitions_are_on_their_tenants_account(bench):
+    """Each of these took over a gigabyte (30.85)."""
+    bench.cluster.run("db", "create", "parted", "--partitions", 64, "--password", PASSWORD)
+    client = log_in(bench.cluster, "parted")
+    wait_until(lambda: client("SCAN", 0)[0] == "*")
+    crowd = [log_in(bench.cluster, "parted") for _ in range(3000)]
+    with Neighbour(bench.cluster, "quiet") as neighbour:
+        for one in crowd:
+            one.socket.sendall(encode("SCAN", 0))
+        replies = [one.read() for one in crowd]
+        replies.append(client("SCRIPT", "EXISTS", *[b"a" * 15 * MIB] * 2))
+    for one in crowd:
+        one.close()
+    assert all(reply[0] == "*" or is_error(reply, "TRYAGAIN") for reply in replies)
+    assert any(reply[0] == "*" for reply in replies)
+    assert not neighbour.troubles
+    for node in bench.cluster.nodes("host"):
+        assert bench.peak_bytes(node) <= MOST_BYTES["host"]
 
 
 @pytest.mark.release_only
