@@ -19,7 +19,8 @@ HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& e
       runtime_(runtime),
       errands_(errands),
       terms_(job.claim),
-      bytes_(std::min({kSectionsHeld * section_bytes, 2 * job.InputBytes(), kBudgetBytes / 2})),
+      bytes_(std::min({kSectionsHeld * section_bytes, 2 * job.InputBytes(), kBudgetBytes / 2,
+                       jobs.budget_bytes_})),
       place_(jobs.claims_.emplace(runtime.Now() + job.claim.due_in, this)) {}
 
 HeavyJobs::Claim::~Claim() {
@@ -33,7 +34,7 @@ bool HeavyJobs::Claim::Fits() const {
   for (const auto& [due, other] : jobs_.claims_) {
     ahead = ahead && other != this;
     if (other->terms_.share == terms_.share && (ahead || other->granted_)) bytes += other->bytes_;
-    if (bytes > kBudgetBytes) return false;
+    if (bytes > jobs_.budget_bytes_) return false;
   }
   return true;
 }

@@ -20,6 +20,9 @@ class HeavyJobs {
   // For merges, and as much again for rewrites, so that writers never wait for a long rewrite.
   static constexpr std::size_t kBudgetBytes = 192 * kMiB;
 
+  // However small it is, one merge and one rewrite may run.
+  explicit HeavyJobs(std::size_t budget_bytes = kBudgetBytes) : budget_bytes_(budget_bytes) {}
+
   class Claim {
    public:
     // `section_bytes` is the largest of the job's inputs'. `errands` are those of their folder.
@@ -48,6 +51,7 @@ class HeavyJobs {
   static constexpr std::uint64_t kLightBytes = kMiB;
 
  private:
+  std::size_t budget_bytes_;
   std::multimap<Uptime, Claim*> claims_;  // By deadline.
   Signal released_;
 };

@@ -22,7 +22,14 @@ struct Options {
       512 * kMiB;  // For the unflushed writes of the databases that it leads.
   std::size_t cache_bytes = 512 * kMiB;
   std::size_t request_bytes = tenancy::Shares::kDefaultMemoryBytes;  // And for replies.
-  std::optional<std::uint64_t> open_file_limit;                      // The process's.
+  // See memory_plan.h for these. The first is three times `memory_bytes` if it is absent.
+  std::optional<std::size_t> entry_bytes;
+  std::size_t job_bytes = SIZE_MAX;
+  std::size_t most_connections = SIZE_MAX;
+  std::size_t limit_bytes = SIZE_MAX;
+  // What the process has that the kernel can't take back. Any loop may ask. It may be empty.
+  std::function<std::size_t()> used_bytes;
+  std::optional<std::uint64_t> open_file_limit;  // The process's.
   catalog::ClusterId cluster{};
   std::function<io::CredentialsReport()> credentials;
   std::size_t piece_bytes = files::kPieceBytes;  // The simulation's files are small.

@@ -18,6 +18,7 @@
 #include "replication/crowd.h"
 #include "replication/links.h"
 #include "replication/neighbours.h"
+#include "replication/pushback.h"
 #include "replication/reclaimer.h"
 #include "replication/shards.h"
 #include "rpc/dialer.h"
@@ -79,6 +80,7 @@ struct Commons {
   rpc::Dialer detouring{services.runtime, services.network};
   Reclaimer reclaimer{services.runtime};
   KeptResults::Budget results_budget;
+  Pushback pushback;
   Neighbours neighbours{services.self, services.runtime, services.directory, links};
   Arbiter arbiter{*this};
 

@@ -418,6 +418,19 @@ bool Primary::OutOfSlack() const {
   return context_.condition.disk_spent;
 }
 
+double Primary::CopiesPressure(std::size_t more_bytes) const {
+  const Pushback& pushback = context_.commons.pushback;
+  if (pushback.empty()) return 0;
+  const std::size_t bytes = store_.history().memory_bytes() + more_bytes;
+  const Uptime now = context_.runtime.Now();
+  double most = pushback.PressureOn(nullptr, bytes, now);
+  for (const Follower& follower : followers_) {
+    if (const rpc::Channel* const channel = follower.channel())
+      most = std::max(most, pushback.PressureOn(channel, bytes, now));
+  }
+  return most;
+}
+
 std::uint64_t Primary::CeilingBytes() const {
   std::uint64_t least = context_.condition.disk_low ? context_.condition.ceiling_bytes : UINT64_MAX;
   for (const Follower& follower : followers_) {

@@ -59,6 +59,7 @@ class Primary final : engine::Journal, Membership::Leader, PrimaryClock::Leader 
   // A host that one of its copies is on and that is short of disk space.
   [[nodiscard]] std::optional<NodeName> ShortOfSpace() const override;
   [[nodiscard]] bool OutOfSlack() const override;
+  [[nodiscard]] double CopiesPressure(std::size_t more_bytes) const override;
   [[nodiscard]] std::uint64_t CeilingBytes() const override;
   [[nodiscard]] std::optional<std::uint64_t> WholeMaxBytes() const override;
 

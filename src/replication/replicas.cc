@@ -352,9 +352,7 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
   });
   handlers.On<Append>([this](rpc::Channel& channel, Append append) {
     if (Replica* replica = Find(append.db)) replica->OnAppend(channel, std::move(append));
-    if (MemoryBytes() > limits_.memory_bytes && !relief_.pending()) {
-      relief_.Set(kTick, [this] { RelieveMemory(); });
-    }
+    WatchMemory();
   });
   handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
@@ -399,28 +397,14 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
 void Replicas::HandleAsPrimary(rpc::Handlers& handlers) {
   handlers.On<Ack>([this](rpc::Channel& channel, Ack ack) {
     if (Primary* primary = PrimaryOf(ack.db)) primary->OnAck(channel, ack);
+    WatchMemory();
+  });
+  handlers.On<ShortOfMemory>([this](rpc::Channel& channel, ShortOfMemory told) {
+    commons_.pushback.Hear(&channel, told.fullness, context_.runtime.Now());
   });
   handlers.On<FlushSoon>([this](rpc::Channel&, FlushSoon asked) {
     if (Primary* primary = PrimaryOf(asked.db)) primary->FlushSoon();
   });
-}
-
-// Each primary keeps to its own host's budget, but many of them may have their followers here.
-void Replicas::RelieveMemory() {
-  const auto bytes = [](const Replica* replica) {
-    return replica->store().history().memory_bytes();
-  };
-  std::vector<Replica*> followers;
-  for (const auto& [id, replica] : replicas_) {
-    if (replica->following() != nullptr) followers.push_back(replica.get());
-  }
-  std::ranges::sort(followers, std::greater(), bytes);
-  std::size_t left_bytes = MemoryBytes();
-  for (Replica* replica : followers) {
-    if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
-    left_bytes -= bytes(replica);
-    replica->FlushSoon();
-  }
 }
 
 }  // namespace neap::replication

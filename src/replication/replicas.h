@@ -29,6 +29,8 @@ class Replicas {
     std::uint64_t log_bytes = 0;  // In each folder.
     // Of unflushed entries. Past it, primaries elsewhere are asked to flush.
     std::size_t memory_bytes = 0;
+    // Past this their writers are slowed. See pushback.h.
+    std::size_t pressing_bytes = SIZE_MAX;
     // Of flushed entries that are kept for the archive.
     std::size_t kept_bytes = 0;
   };
@@ -73,6 +75,8 @@ class Replicas {
   // Whether, besides, no record is waiting to be corrected for what the disks have.
   [[nodiscard]] bool Accounted() const;
   [[nodiscard]] const Limits& limits() const { return limits_; }
+  // It keeps to this part of its limits on unflushed entries.
+  void set_memory_share(double share) { memory_share_ = share; }
   [[nodiscard]] const Shards& shards() const { return commons_.shards; }
   [[nodiscard]] const Sessions& sessions() const { return sessions_; }
   // The first folder's, which will do for whatever concerns the whole host.
@@ -132,6 +136,8 @@ class Replicas {
 
   void HandleAsFollower(rpc::Handlers& handlers);
   void HandleAsPrimary(rpc::Handlers& handlers);
+  // These two are in relief.cc.
+  void WatchMemory();
   void RelieveMemory();
 
   Limits limits_;
@@ -151,6 +157,9 @@ class Replicas {
   std::set<DbId> unseen_;
   std::set<DbId> unrecorded_;  // The catalog has been found to lack them altogether.
   Promise<Error> failure_;
+  double memory_share_ = 1;
+  std::size_t beside_entries_bytes_ = 0;  // What memtables add to them, when last counted.
+  std::size_t told_steps_ = 0;            // How far past its limit it last said that it was.
   io::Timer relief_;
   Scope scope_;
 };

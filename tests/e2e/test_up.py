@@ -218,6 +218,15 @@ def test_a_folder_that_cluster_json_cannot_name_leaves_nothing_running(tmp_path,
         socket.create_server(("127.0.0.1", used)).close()
 
 
+def test_a_host_refuses_settings_that_its_memory_cannot_hold(start_cluster):
+    cluster = start_cluster()
+    cluster.kill("host-0")
+    half = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") // 2
+    said = refusal("serve", "host", "--config", cluster.dir / "config/host-0.toml",
+                   "--memory", half)
+    assert "its settings need" in said or "that it may use in all" in said
+
+
 def test_memory_reaches_the_config_unrounded(start_cluster):
     cluster = start_cluster("--memory", "1500MiB", "--cache", "64MiB")
     config = tomllib.loads((cluster.dir / "config/host-0.toml").read_text())

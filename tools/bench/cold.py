@@ -8,7 +8,6 @@ journal/wide-mixed-cold.md, so the workload must stay as it is.
 
 import contextlib
 import json
-import re
 import shutil
 import subprocess
 import tempfile
@@ -21,7 +20,7 @@ from .cores import (CORES, compared, cores, for_each_tenant, give_each_its_own, 
                     started_on)
 from .harness import BenchmarkError, Case, Figures, Setting, progress
 from .load import Dataset, Ingredient, Load, load_on, running_load
-from .memory_group import MemoryGroup, evict, memory_group
+from .memory_group import MemoryGroup, evict, leave_sizes_to_its_group, memory_group
 from .peers import KVROCKS, kept_kvrocks, tunings
 from .usage import file_sizes, read_bytes
 
@@ -104,9 +103,7 @@ def restart_in(group: MemoryGroup, cluster: Cluster) -> None:
     """Its first host comes back with nothing cached."""
     cluster.kill("host-0")
     evict(Path(cluster.node("host-0")["dir"]))
-    # `neap up` wrote sizes that suit the machine. Without them, the host goes by its cgroup.
-    config = cluster.dir / "config" / "host-0.toml"
-    config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
+    leave_sizes_to_its_group(cluster, "host-0")
     with started_on(cores(0, CORES)), group.entered():
         cluster.up()
     give_each_its_own([host["pid"] for host in cluster.nodes("host")], CORES)
@@ -129,7 +126,7 @@ def time_kvrocks(setting: Setting, data: Data) -> Figures:
     progress("Kvrocks")
     filling = {"workers": CORES, "rocksdb.write_options.sync": "no",
                "rocksdb.max_background_jobs": CORES, "rocksdb.max_subcompactions": CORES}
-    # Its cache has the share that Neap's has.
+    # Its cache has the largest share that Neap's gets by default.
     reading = {"workers": CORES, "rocksdb.block_cache_size": MEMORY_BYTES // 4 // MIB}
     with memory_group(MEMORY_BYTES) as group, \
             tempfile.TemporaryDirectory(prefix="peer-", dir=setting.folder) as name, \

@@ -2,7 +2,6 @@
 
 On one machine it needs root, 70 GB of disk and a quarter of an hour. With --cluster it uses three
 running hosts, which should each have a machine and be limited to 1 GiB, page cache included.
-Give them a `cache` of 128MiB: with the default, filling can use up their memory.
 """
 
 import contextlib
@@ -13,7 +12,7 @@ from collections.abc import Iterator
 from .cluster import Cluster, given_cluster, running_cluster
 from .harness import BenchmarkError, Figures, Setting, progress
 from .load import PASSWORD, Dataset, Ingredient, Load, Outcome, load_on, tenant_names
-from .memory_group import memory_group
+from .memory_group import leave_sizes_to_its_group, memory_group
 
 HOSTS = 3
 MEMORY_BYTES = 1 << 30
@@ -32,10 +31,10 @@ OVERLOADED_MS = 1000
 def limited_hosts(setting: Setting) -> Iterator[Cluster]:
     with contextlib.ExitStack() as stack:
         groups = [stack.enter_context(memory_group(MEMORY_BYTES)) for _ in range(HOSTS)]
-        cluster = stack.enter_context(running_cluster(
-            setting, "--tls", "--hosts", HOSTS, "--memory", "128MiB", "--cache", "128MiB"))
+        cluster = stack.enter_context(running_cluster(setting, "--tls", "--hosts", HOSTS))
         for host, group in zip(cluster.names("host"), groups):
             cluster.kill(host)
+            leave_sizes_to_its_group(cluster, host)
             with group.entered():
                 cluster.up()
         yield cluster

@@ -3,10 +3,12 @@
 import contextlib
 import itertools
 import os
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from .cluster import Cluster
 from .harness import BenchmarkError
 
 CGROUPS = Path("/sys/fs/cgroup")
@@ -51,6 +53,12 @@ def memory_group(limit_bytes: int) -> Iterator[MemoryGroup]:
         yield MemoryGroup(folder, home)
     finally:
         folder.rmdir()
+
+
+def leave_sizes_to_its_group(cluster: Cluster, host: str) -> None:
+    """`neap up` wrote sizes that suit the machine. Without them, a host goes by its cgroup."""
+    config = cluster.dir / "config" / f"{host}.toml"
+    config.write_text(re.sub(r"(?m)^(cache|memory) = .*\n", "", config.read_text()))
 
 
 def evict(folder: Path) -> None:

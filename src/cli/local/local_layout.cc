@@ -4,6 +4,7 @@
 
 #include "cli/output.h"
 #include "cli/serve/layout.h"
+#include "host/memory_plan.h"
 #include "os/address.h"
 #include "os/credentials.h"
 #include "os/files.h"
@@ -68,9 +69,15 @@ NodeConfig LocalConfig(const ClusterFile& cluster, const ClusterFile::Node& node
   if (node.role != kWorker) config.dir = "../" + node.name;
   if (node.role == kWorker) config.slots = options.slots;
   if (node.role == kHost) {
-    const std::uint64_t share = os::MemoryBytes() / CountNodes(cluster, kHost);
-    config.memory_bytes = options.memory_bytes.value_or(DefaultMemoryBytes(share));
-    config.cache_bytes = options.cache_bytes.value_or(DefaultCacheBytes(share));
+    // If those that are given can't fit, the host says so.
+    const host::MemoryPlan whole =
+        host::PlanMemory({os::MemoryBytes(), options.memory_bytes, options.cache_bytes})
+            .value_or(host::MemoryPlan{});
+    const auto share = [&](std::uint64_t bytes) {
+      return std::max<std::uint64_t>(bytes / CountNodes(cluster, kHost), kMiB);
+    };
+    config.memory_bytes = options.memory_bytes.value_or(share(whole.memory_bytes));
+    config.cache_bytes = options.cache_bytes.value_or(share(whole.cache_bytes));
     if (options.zones) config.zone = fmt::format("zone-{}", host_index % *options.zones);
   }
   return config;

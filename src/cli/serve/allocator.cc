@@ -1,5 +1,21 @@
 #include "cli/serve/allocator.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+
+std::size_t neap::cli::UsedMemoryBytes() {
+  static const int kFile = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  if (pread(kFile, text.data(), text.size() - 1, 0) <= 0) return 0;
+  char* next = text.data();
+  std::array<std::size_t, 3> pages{};  // Mapped, resident, and of those the files'.
+  for (std::size_t& count : pages) count = std::strtoull(next, &next, 10);
+  return (pages[1] - pages[2]) * sysconf(_SC_PAGESIZE);
+}
+
 #ifdef NEAP_MIMALLOC  // Sanitizers bring an allocator of their own.
 
 #include <mimalloc.h>
@@ -7,7 +23,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <condition_variable>
 #include <csignal>

@@ -11,6 +11,9 @@
 
 namespace neap::cli {
 
+// What the process has in memory, but for the pages of files. Zero if the kernel does not say.
+[[nodiscard]] std::size_t UsedMemoryBytes();
+
 // This goes on for ever, a little at a time.
 Task<> GiveBackFreedMemory(io::Runtime& runtime);
 

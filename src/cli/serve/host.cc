@@ -2,14 +2,18 @@
 #include "host/host.h"
 #include "host/custody/files_folder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 #include <thread>
 
+#include "cli/serve/allocator.h"
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
 #include "cli/stores.h"
 #include "host/custody/absent_disk.h"
 #include "host/custody/vacancy.h"
+#include "host/memory_plan.h"
 #include "host/reports/figures.h"
 #include "os/credentials.h"
 #include "os/disk.h"
@@ -29,22 +33,33 @@ constexpr Duration kPrepareLimit = 1min;
 // With fewer, polling could use up a container's quota.
 constexpr std::size_t kLeastCoresToPoll = 4;
 
-host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
+Result<host::Options> OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   const std::size_t cores = config.cores.value_or(os::CoreCount());
-  return {.self = {.name = config.name,
-                   .zone = config.zone,
-                   .peer = config.peer,
-                   .client = config.client,
-                   .http = config.http},
-          .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
-          .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
-          .open_file_limit = os::OpenFileLimit(),
-          .cluster = cluster,
-          .cores = cores,
-          .shards = static_cast<std::uint32_t>(std::min(config.shards, cores)),
-          .restless = config.restless,
-          .reads_by_lease = config.reads_by_lease,
-          .boot = os::BootId()};
+  const host::MemorySettings settings{os::MemoryBytes(), config.memory_bytes, config.cache_bytes,
+                                      static_cast<std::uint32_t>(std::min(config.shards, cores))};
+  NEAP_LET(const host::MemoryPlan plan, host::PlanMemory(settings));
+  if (plan.shards < settings.shards)
+    spdlog::warn("its memory has room for only {} of {} shards", plan.shards, settings.shards);
+  return host::Options{.self = {.name = config.name,
+                                .zone = config.zone,
+                                .peer = config.peer,
+                                .client = config.client,
+                                .http = config.http},
+                       .memory_bytes = plan.memory_bytes,
+                       .cache_bytes = plan.cache_bytes,
+                       .request_bytes = plan.request_bytes,
+                       .entry_bytes = plan.entry_bytes,
+                       .job_bytes = plan.job_bytes,
+                       .most_connections = plan.connections,
+                       .limit_bytes = settings.limit_bytes,
+                       .used_bytes = UsedMemoryBytes,
+                       .open_file_limit = os::OpenFileLimit(),
+                       .cluster = cluster,
+                       .cores = cores,
+                       .shards = plan.shards,
+                       .restless = config.restless,
+                       .reads_by_lease = config.reads_by_lease,
+                       .boot = os::BootId()};
 }
 
 struct Disks {
@@ -193,7 +208,7 @@ Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const No
     environment.runtime().AllowPolling();
   }
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
-  host::Options options = OptionsFor(config, catalog::ClusterId{id});
+  NEAP_LET(host::Options options, OptionsFor(config, catalog::ClusterId{id}));
   options.credentials = [&environment] { return environment.network().keyring().Report(); };
   for (const std::string& folder : config.given_up_folders) {
     NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));

@@ -172,10 +172,10 @@ Result<os::Access> AccessOf(const NodeConfig& config) {
 void AddMemoryFlags(CLI::App& command, std::optional<std::uint64_t>& memory_bytes,
                     std::optional<std::uint64_t>& cache_bytes) {
   AddParsed(command, "--memory", memory_bytes, ParseMemory,
-            "A host's memory for unflushed writes (default: an eighth of what it has)")
+            "A host's memory for unflushed writes (default: up to an eighth of what it has)")
       ->type_name("SIZE");
   AddParsed(command, "--cache", cache_bytes, ParseMemory,
-            "A host's memory for blocks of files (default: a quarter)")
+            "A host's memory for blocks of files (default: up to a quarter)")
       ->type_name("SIZE");
 }
 

@@ -52,10 +52,6 @@ struct NodeConfig {
   std::vector<Address> left_peers;  // No setting: see etcd_left.h.
 };
 
-// For a host that has this much memory to itself. The rest is for the kernel's cache of its files.
-constexpr std::uint64_t DefaultMemoryBytes(std::uint64_t available) { return available / 8; }
-constexpr std::uint64_t DefaultCacheBytes(std::uint64_t available) { return available / 4; }
-
 // Refuses the wildcard addresses, for one that a node gives to others.
 Result<> CheckReachable(std::string_view machine);
 

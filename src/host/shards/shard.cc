@@ -6,6 +6,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/rare.h"
 #include "catalog/splits.h"
 #include "feed/importer.h"
 #include "host/copies/image_clock.h"
@@ -15,6 +16,7 @@
 #include "host/health/cpu_meter.h"
 #include "host/health/scrub.h"
 #include "host/health/stranding.h"
+#include "host/memory_plan.h"
 #include "host/reports/missed_deadlines.h"
 #include "host/reports/sums.h"
 #include "host/reports/traffic.h"
@@ -32,6 +34,14 @@ constexpr std::size_t kLogPerMemory = 4;
 constexpr std::size_t kReplicasPerPrimary = 3;
 constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
 
+// Writers are slowed from this share of the room for entries, so that the last are stopped at its
+// end. See engine::Fullness.
+constexpr double kPressingShare = 1 / 1.75;
+constexpr std::size_t kLeastPressingBytes = 16 * kMiB;
+constexpr Duration kMemoryPause = 50ms;
+// Freeing more of the cache at once would hold up the loop.
+constexpr double kMostShedBytes = 16 * kMiB;
+
 constexpr Duration kHandOverStall = 2s;
 // A handover takes about so many commits, one after the other.
 constexpr int kCommitsPerHandOver = 10;
@@ -41,6 +51,10 @@ constexpr Duration kLeastNotice = (replication::kTicksPerPing + 1) * replication
 // Each shard has an equal part of the host's descriptors, and at first of its memory.
 std::size_t PartOf(const Shard::Parts& parts, std::size_t total) {
   return std::max<std::size_t>(total / parts.stretch.value_or(Stretch{}).count, 1);
+}
+
+std::size_t Scaled(std::size_t bytes, double share) {
+  return static_cast<std::size_t>(static_cast<double>(bytes) * share);
 }
 
 // And so has each of its folders.
@@ -62,9 +76,12 @@ engine::MemoryBudget::Limits MemoryLimits(const Shard::Parts& parts) {
 
 replication::Replicas::Limits ReplicasLimits(const Shard::Parts& parts) {
   const std::size_t memory_bytes = parts.options.memory_bytes;
+  const std::size_t entry_bytes =
+      PartOf(parts, parts.options.entry_bytes.value_or(kReplicasPerPrimary * memory_bytes));
   return {.log_bytes = std::min(kLogPerMemory * (memory_bytes / parts.folders.size()),
                                 log::Log::Options{}.max_bytes),
-          .memory_bytes = PartOf(parts, kReplicasPerPrimary * memory_bytes / 2),
+          .memory_bytes = entry_bytes / 2,
+          .pressing_bytes = std::max(Scaled(entry_bytes, kPressingShare), kLeastPressingBytes),
           .kept_bytes = PartOf(parts, memory_bytes / 2)};
 }
 
@@ -90,7 +107,9 @@ redis::Server::Options TenantsOptions(const Shard::Parts& parts) {
   const std::uint64_t seed = (parts.runtime.WallTime().time_since_epoch() / 1us) ^
                              static_cast<std::uint64_t>(stretch.first());
   // The usher has a part of the descriptors too.
-  return {.descriptors = parts.stretch ? descriptors / (stretch.count + 1) : descriptors,
+  return {.max_connections = std::min(redis::Server::Options{}.max_connections,
+                                      PartOf(parts, options.most_connections)),
+          .descriptors = parts.stretch ? descriptors / (stretch.count + 1) : descriptors,
           .max_desks = MostDesks(options, stretch.count),
           .restless = options.restless,
           // So many bits are exact in any client's numbers.
@@ -142,7 +161,8 @@ Shard::Shard(Parts parts)
       directory_(parts.directory),
       options_(parts.options),
       record_rewrite_(std::move(parts.record_rewrite)),
-      cache_(PartOf(parts, options_.cache_bytes), runtime_),
+      given_{PartOf(parts, options_.cache_bytes), PartOf(parts, options_.memory_bytes)},
+      cache_(given_.cache_bytes, runtime_),
       shares_(runtime_, RequestBytes(parts)),
       replicas_({options_.self.name, runtime_, parts.network, parts.catalog, parts.directory,
                  parts.incarnation,
@@ -162,10 +182,12 @@ Shard::~Shard() { Close(); }
 
 std::vector<replication::Storage> Shard::Furnish(const Parts& parts) {
   std::vector<replication::Storage> storages;
+  const auto heavy_jobs = std::make_shared<engine::HeavyJobs>(
+      std::min(PartOf(parts, options_.job_bytes), engine::HeavyJobs::kBudgetBytes));
   for (const DataFolder& folder : parts.folders) {
     Files& files = folders_.emplace_back(parts, folder.disk, cache_);
     engine::Shared& engines = files.engines;
-    engines.heavy_jobs = folders_.front().engines.heavy_jobs;
+    engines.heavy_jobs = heavy_jobs;
     engines.on_job = [this](DbId db, std::uint64_t bytes) { usage_.NoteJob(db, bytes); };
     engines.mend = [this](DbId db) { office_.MendSoon(db); };
     engines.on_outbox = [this](DbId db) { router_.couriers().Wake(db); };
@@ -202,6 +224,7 @@ void Shard::Start() {
   ServePeers();
   scope_.Spawn(FollowDirectory());
   if (has_databases) {
+    if (options_.used_bytes) scope_.Spawn(KeepWithinMemory());
     scope_.Spawn(Scrub(replicas_));
     scope_.Spawn(MeterCpu(replicas_, shares_, handlers_, options_.restless));
     scope_.Spawn(WatchForStranding(replicas_));
@@ -333,10 +356,24 @@ Shard::Memory Shard::WantedMemory() const {
 }
 
 void Shard::SetMemory(Memory memory) {
-  cache_.SetBudget(memory.cache_bytes);
+  given_ = memory;
+  cache_.SetBudget(Scaled(memory.cache_bytes, CacheShare(excess_)));
+  const std::size_t unflushed_bytes = Scaled(memory.unflushed_bytes, WritesShare(excess_));
   for (Files& files : folders_)
     files.engines.memory.set_host_bytes(
-        std::max<std::size_t>(memory.unflushed_bytes / folders_.size(), 1));
+        std::max<std::size_t>(unflushed_bytes / folders_.size(), 1));
+  replicas_.set_memory_share(WritesShare(excess_));
+}
+
+Task<> Shard::KeepWithinMemory() {
+  for (;; co_await io::Sleep(runtime_, kMemoryPause)) {
+    const double excess = ExcessOf(options_.used_bytes(), options_.limit_bytes);
+    if (excess == excess_) continue;
+    Rare<"host: it came near its limit on memory">();
+    const double step = kMostShedBytes / 2 / static_cast<double>(given_.cache_bytes + 1);
+    excess_ = std::clamp(excess, excess_ - (step / 4), excess_ + step);
+    SetMemory(given_);
+  }
 }
 
 std::vector<LoadReport::Stray> Shard::Strays() const {

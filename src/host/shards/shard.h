@@ -99,6 +99,7 @@ class Shard {
   void ServePeers();
   [[nodiscard]] files::FileStore& FilesOf(DbId db);
   Task<> FollowDirectory();
+  Task<> KeepWithinMemory();
   [[nodiscard]] std::size_t CountDuties() const;
   [[nodiscard]] std::vector<LoadReport::Stray> Strays() const;
 
@@ -107,6 +108,8 @@ class Shard {
   const Options& options_;
   const std::function<void(RecordedRewrite)> record_rewrite_;
 
+  Memory given_;
+  double excess_ = 0;  // See ExcessOf in memory_plan.h.
   table::Cache cache_;
   std::deque<Files> folders_;
   rpc::Handlers handlers_;
