@@ -7,43 +7,52 @@
 namespace neap::redis {
 namespace {
 
-std::vector<std::string> Summarize(const PendingBatch& batch) {
+void Summarize(const PendingBatch& batch, SlowBatch& slow) {
   const Bytes encoded(nullptr, PendingBatch::Reader(batch).Next().bytes);
   const Step step = Decoder(encoded).Take<Step>();
-  const Signature* const signature = FindSignature(step.args[0]);
-  std::vector<std::string> words;
-  if (signature == nullptr) {
-    const std::string_view name = step.args[0];
-    words.emplace_back(name == kBlockStep   ? "multi"
-                       : name == kCountStep ? "dbsize"
-                       : name == kMarkStep  ? "watch"
-                                            : name.substr(1));
+  const std::string_view name = step.args[0];
+  const Signature* const signature = FindSignature(name);
+  slow.command = signature != nullptr ? signature->name
+                 : name == kBlockStep ? "multi"
+                 : name == kCountStep ? "dbsize"
+                 : name == kMarkStep  ? "watch"
+                                      : name.substr(1);
+  if (signature != nullptr && signature->keys != Keys::kNone) {
+    slow.key = Excerpt(step.args[1]);
   } else {
-    words.emplace_back(signature->name);
-    if (signature->keys != Keys::kNone) words.emplace_back(Excerpt(step.args[1]));
-    if (const std::size_t more = step.args.size() - words.size(); more > 0)
-      words.push_back(fmt::format("... ({} more arguments)", more));
+    slow.key.reset();
   }
-  if (batch.size() > 1) words.push_back(fmt::format("... ({} more commands)", batch.size() - 1));
+  slow.more_arguments = signature != nullptr ? step.args.size() - (slow.key ? 2 : 1) : 0;
+  slow.more_commands = batch.size() - 1;
+}
+
+std::vector<std::string> WordsOf(const SlowBatch& slow) {
+  std::vector words{slow.command};
+  if (slow.key) words.push_back(*slow.key);
+  if (slow.more_arguments > 0)
+    words.push_back(fmt::format("... ({} more arguments)", slow.more_arguments));
+  if (slow.more_commands > 0)
+    words.push_back(fmt::format("... ({} more commands)", slow.more_commands));
   return words;
 }
 
-void ReplyLatest(Writer reply, const std::vector<SlowBatch>& log, std::size_t most) {
-  most = std::min(most, log.size());
+void ReplyLatest(Writer reply, const SlowBatches& log, std::size_t most) {
+  most = std::min(most, log.kept().size());
   reply.Array(most);
-  for (auto slow = log.rbegin(); most > 0; ++slow, --most) {
+  for (std::uint64_t number = log.count(); most > 0; --most) {
+    const SlowBatch& slow = log[--number];
     reply.Array(6);
-    reply.Integer(slow->number);
-    reply.Integer(slow->ended.time_since_epoch() / 1s);
-    reply.Integer(slow->took / 1us);
-    reply.Bulks(slow->words);
+    reply.Integer(number);
+    reply.Integer(slow.ended.time_since_epoch() / 1s);
+    reply.Integer(slow.took / 1us);
+    reply.Bulks(WordsOf(slow));
     reply.Bulk("?:0");
-    reply.Bulk(slow->client_name);
+    reply.Bulk(slow.client_name);
   }
 }
 
 void SlowLog(Session& session, Args args) {
-  std::vector<SlowBatch>& log = session.seat.presence().statistics->slow_log;
+  SlowBatches& log = session.seat.presence().statistics->slow_log;
   Writer reply = session.reply();
   if (IsWord(args[1], "get") && args.size() <= 3) {
     const Result<std::int64_t> most = ToAtLeast(-1, args.size() == 3 ? args[2] : "10",
@@ -51,9 +60,9 @@ void SlowLog(Session& session, Args args) {
     most ? ReplyLatest(reply, log, static_cast<std::size_t>(*most))
          : reply.Error(most.error().message);
   } else if (IsWord(args[1], "len") && args.size() == 2) {
-    reply.Integer(log.size());
+    reply.Integer(log.kept().size());
   } else if (IsWord(args[1], "reset") && args.size() == 2) {
-    log.clear();
+    log.Clear();
     reply.Ok();
   } else {
     UnknownSubcommand(session, args, "SLOWLOG GET, LEN and RESET");
@@ -64,26 +73,27 @@ void SlowLog(Session& session, Args args) {
 void Latency(Session& session, Args args) {
   if (!IsWord(args[1], "latest") || args.size() != 2)
     return UnknownSubcommand(session, args, "LATENCY LATEST");
-  const std::vector<SlowBatch>& log = session.seat.presence().statistics->slow_log;
+  const SlowBatches& log = session.seat.presence().statistics->slow_log;
   Writer reply = session.reply();
-  reply.Array(log.empty() ? 0 : 1);
-  if (log.empty()) return;
+  reply.Array(log.kept().empty() ? 0 : 1);
+  if (log.kept().empty()) return;
+  const SlowBatch& latest = log[log.count() - 1];
   reply.Array(4);
   reply.Bulk("command");
-  reply.Integer(log.back().ended.time_since_epoch() / 1s);
-  reply.Integer(log.back().took / 1ms);
-  reply.Integer(std::ranges::max_element(log, {}, &SlowBatch::took)->took / 1ms);
+  reply.Integer(latest.ended.time_since_epoch() / 1s);
+  reply.Integer(latest.took / 1ms);
+  reply.Integer(std::ranges::max_element(log.kept(), {}, &SlowBatch::took)->took / 1ms);
 }
 
 }  // namespace
 
 void NoteSlowBatch(const Session& session, Duration took) {
   if (session.batch.empty()) return;
-  Statistics& statistics = *session.seat.presence().statistics;
-  std::vector<SlowBatch>& log = statistics.slow_log;
-  if (log.size() == kSlowBatchesKept) log.erase(log.begin());
-  log.push_back({statistics.slow_batches++, session.commons.runtime.WallTime(), took,
-                 Summarize(session.batch), std::string(Excerpt(session.profile.name))});
+  SlowBatch& slow = session.seat.presence().statistics->slow_log.Add();
+  slow.ended = session.commons.runtime.WallTime();
+  slow.took = took;
+  slow.client_name = Excerpt(session.profile.name);
+  Summarize(session.batch, slow);
 }
 
 std::span<const SessionCommand> SlowLogCommands() {

@@ -19,12 +19,42 @@ namespace neap::redis {
 inline constexpr Duration kSlowBatch = 10ms;
 inline constexpr std::size_t kSlowBatchesKept = 32;
 
+// In an overload every batch is slow, so this is put into words only when it is asked for.
 struct SlowBatch {
-  std::uint64_t number = 0;
   Instant ended{};
   Duration took{};
-  std::vector<std::string> words;
+  std::string command;  // The first.
+  std::optional<std::string> key;
+  std::size_t more_arguments = 0;
+  std::size_t more_commands = 0;
   std::string client_name;
+};
+
+// The latest kSlowBatchesKept.
+class SlowBatches {
+ public:
+  // For the caller to fill in. It takes the place and the buffers of the oldest.
+  SlowBatch& Add() {
+    const std::size_t place = (count_++ - cleared_) % kSlowBatchesKept;
+    return place < kept_.size() ? kept_[place] : kept_.emplace_back();
+  }
+  void Clear() {
+    kept_.clear();
+    cleared_ = count_;
+  }
+
+  // Ever. They are numbered from zero.
+  [[nodiscard]] std::uint64_t count() const { return count_; }
+  [[nodiscard]] const SlowBatch& operator[](std::uint64_t number) const {
+    return kept_[(number - cleared_) % kSlowBatchesKept];
+  }
+  // In no particular order.
+  [[nodiscard]] const std::vector<SlowBatch>& kept() const { return kept_; }
+
+ private:
+  std::vector<SlowBatch> kept_;
+  std::uint64_t count_ = 0;
+  std::uint64_t cleared_ = 0;
 };
 
 struct Statistics {
@@ -36,8 +66,7 @@ struct Statistics {
   std::uint64_t logins = 0;
   Uptime last_seen{};
   CommandCounts commands;
-  std::uint64_t slow_batches = 0;
-  std::vector<SlowBatch> slow_log;  // The latest is last.
+  SlowBatches slow_log;
   // The last of each family. Those of cluster clients, which cover only this host's partitions,
   // come second.
   std::array<std::map<FamilyIndex, Count>, 2> counts;
