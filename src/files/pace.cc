@@ -107,8 +107,12 @@ void Pace::OnTenant(std::uint64_t written_bytes, DbId db) {
     port_->OnActivity();
   }
   if (written_bytes == 0) return;
-  recent_bytes_ = RecentBytes(now) + static_cast<double>(written_bytes);
-  last_write_ = now;
+  // Fading them at each write would cost a busy host more than the error does.
+  if (now - last_write_ >= kWritesRemembered / 256) {
+    recent_bytes_ = RecentBytes(now);
+    last_write_ = now;
+  }
+  recent_bytes_ += static_cast<double>(written_bytes);
 }
 
 void Pace::OnLateJob() {
