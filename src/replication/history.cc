@@ -58,21 +58,23 @@ Position History::last() const {
 Instant History::time() const { return entries_.empty() ? base_time_ : entries_.back().time; }
 
 const Entry& History::at(LogIndex index) const {
-  NEAP_CHECK(base() < index && index <= last().index);
+  NEAP_CHECK(base() < index);
   return entries_[index - base() - 1];
 }
 
 std::vector<Entry> History::After(LogIndex index, std::size_t limit_bytes, LogIndex through) const {
+  through = std::min<LogIndex>(through, base() + entries_.size());
   std::vector<Entry> entries;
-  for (std::size_t bytes = 0; index < std::min(through, last().index) && bytes < limit_bytes;) {
+  if (index < through) entries.reserve(std::min<LogIndex>(through - index, Entries::kChunkEntries));
+  for (std::size_t bytes = 0; index < through && bytes < limit_bytes;) {
     bytes += MemoryBytes(entries.emplace_back(at(++index)));
   }
   return entries;
 }
 
 std::optional<Instant> History::OldestWriteAfter(LogIndex index) const {
-  while (++index <= last().index) {
-    if (at(index).has_writes()) return at(index).time;
+  while (++index <= base() + entries_.size()) {
+    if (const Entry& entry = at(index); entry.has_writes()) return entry.time;
   }
   return std::nullopt;
 }

@@ -125,8 +125,11 @@ const KeptResults::Kept* KeptResults::Find(std::uint64_t request, LogIndex after
 }
 
 KeptResults::Queue::const_iterator KeptResults::FirstAfter(LogIndex index) const {
-  return std::ranges::partition_point(
-      kept_, [index](const Kept& kept) { return kept.result.index <= index; });
+  const auto before = [index](const Kept& kept) { return kept.result.index <= index; };
+  // It is nearly always among the last few, which alone are in the processor's cache.
+  std::ptrdiff_t last = 1;
+  while (last < std::ssize(kept_) && !before(kept_.end()[-last])) last *= 2;
+  return std::partition_point(kept_.end() - std::min(last, std::ssize(kept_)), kept_.end(), before);
 }
 
 void KeptResults::Keep(WriteResult result) {

@@ -241,9 +241,10 @@ void Store::Persist(LogIndex through) {
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
   NEAP_CHECK(index <= persisted_);
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
-    recent_.OnCommitted({history_.at(next).epoch, next});
-    if (!history_.at(next).is_edit) continue;
-    if (const std::optional<LogIndex> flushed = EditOf(history_.at(next)).flushed_index) {
+    const Entry& entry = history_.at(next);
+    recent_.OnCommitted({entry.epoch, next});
+    if (!entry.is_edit) continue;
+    if (const std::optional<LogIndex> flushed = EditOf(entry).flushed_index) {
       const auto& archive = context_.directory.settings().archive;
       const bool keeps = archive && !archive->state.off_since && !record_.archiving.state.off_since;
       recent_.OnFlush(*flushed, keeps ? std::optional(context_.runtime.Now()) : std::nullopt);
