@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "base/spare_buffers.h"
 #include "files/common.h"
 #include "table/compression.h"
 
@@ -212,10 +213,9 @@ std::uint64_t ExtraWeight(const Record& record) {
 }
 
 BatchBuilder::BatchBuilder(Lsn first_lsn, Instant written)
-    : first_lsn_(first_lsn),
-      next_lsn_(first_lsn),
-      written_(written),
-      bytes_(sizeof(BatchHeader), '\0') {}
+    : first_lsn_(first_lsn), next_lsn_(first_lsn), written_(written), bytes_(TakeSpareBuffer()) {
+  bytes_.resize(sizeof(BatchHeader));
+}
 
 Extent BatchBuilder::Add(const Record& record, Duration keep_at_most) {
   keep_at_most_ = std::min(keep_at_most_, keep_at_most);
@@ -242,7 +242,7 @@ Bytes BatchBuilder::Finish(std::uint64_t salt, std::uint64_t offset) && {
         bytes_);
   Store(Word(ChecksumOf(kNewestFormat, bytes_, salt ^ offset)), bytes_,
         offsetof(BatchHeader, checksum));
-  return Bytes(std::move(bytes_));
+  return ShareSpareBuffer(std::move(bytes_));
 }
 
 std::string SegmentHeader(Format format, std::uint64_t salt) {

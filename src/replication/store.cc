@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "base/spare_buffers.h"
 #include "purge/former_folders.h"
 #include "purge/holders.h"
 
@@ -17,6 +18,14 @@ bool EditsDecode(const std::vector<Entry>& entries) {
   return std::ranges::all_of(entries, [](const Entry& entry) {
     return !entry.is_edit || Decode<engine::Edit>(entry.body).has_value();
   });
+}
+
+void AppendRecord(std::string& bytes, const auto& record, std::size_t entry_bytes) {
+  // Growing by doubling would hold the entries three times over.
+  if (entry_bytes > 0) bytes.reserve(entry_bytes + (entry_bytes / 8) + kKiB);
+  Encoder encoder(bytes);
+  encoder.Put(kFormatVersion);
+  encoder.Put(record);
 }
 
 }  // namespace
@@ -235,7 +244,10 @@ void Store::Persist(LogIndex through) {
   if (data_from) context_.crowd.OnWrite(id(), context_.runtime.Now());
   persisted_ = through;
   changed_ = false;
-  Write(Serialize(suffix, entry_bytes), data_from);
+  std::string bytes = TakeSpareBuffer();
+  AppendRecord(bytes, suffix, entry_bytes);
+  Write(bytes, data_from);
+  GiveSpareBuffer(std::move(bytes));
 }
 
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
@@ -333,11 +345,7 @@ Task<Result<>> Store::Discard() {
 
 std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {
   std::string bytes;
-  // Growing by doubling would hold the entries three times over.
-  if (entry_bytes > 0) bytes.reserve(entry_bytes + (entry_bytes / 8) + kKiB);
-  Encoder encoder(bytes);
-  encoder.Put(kFormatVersion);
-  encoder.Put(record);
+  AppendRecord(bytes, record, entry_bytes);
   return bytes;
 }
 

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/checksum.h"
 #include "base/rare.h"
+#include "base/spare_buffers.h"
 #include "rpc/pieces.h"
 
 namespace neap::rpc {
@@ -266,6 +267,8 @@ std::unique_ptr<Channel::Pending> Channel::Expect(Duration limit) {
 }
 
 std::size_t Channel::BeginFrame(const Header& header) {
+  // Behind a slow peer, each small message would hold one.
+  if (out_.empty() && stream_->unsent_bytes() == 0) out_ = TakeSpareBuffer();
   const std::size_t start = out_.size();
   out_.append(kPrefixBytes, '\0');
   Encoder(out_).Put(header);
@@ -352,7 +355,7 @@ void Channel::SetPrefix(std::size_t start, std::size_t size, std::uint64_t check
 }
 
 void Channel::Flush() {
-  if (!out_.empty()) stream_->Write(Bytes(std::exchange(out_, {})));
+  if (!out_.empty()) stream_->Write(ShareSpareBuffer(std::exchange(out_, {})));
 }
 
 std::span<char> Channel::Room() {
