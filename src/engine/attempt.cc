@@ -571,13 +571,18 @@ Bytes Attempt::TakeLeftover() {
 }
 
 Bytes Attempt::TakeWrites() {
-  // They stay in memory until the flush, and so would any spare capacity.
-  if (writes_.capacity() > writes_.size() + writes_.size() / 4 + 32) writes_.shrink_to_fit();
   own_.reset();
   own_bytes_ = 0;
   borrowers_.clear();
   lender_.reset();
-  return Bytes(std::exchange(writes_, {}));
+  std::string writes = std::exchange(writes_, {});
+  // They stay in memory until the flush, and so would any spare capacity.
+  if (writes.size() > kKiB && writes.capacity() <= writes.size() + (writes.size() / 4))
+    return Bytes(std::move(writes));
+  // In one block with their count of holders, since both are cold when they are freed.
+  auto block = std::make_shared_for_overwrite<char[]>(writes.size() + 1);  // NOLINT(*-c-arrays)
+  const std::string_view copy(block.get(), writes.copy(block.get(), writes.size()));
+  return {std::move(block), copy};
 }
 
 }  // namespace neap::engine

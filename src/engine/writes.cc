@@ -86,6 +86,7 @@ struct PutNumbers {
 void AppendPut(std::string& out, FamilyIndex family, const table::Entry& entry,
                std::uint8_t more_bits) {
   const PutNumbers numbers(family, entry, more_bits);
+  out.reserve(out.size() + entry.key.size() + entry.value.size() + kWriteOverheadBytes);
   out.append(numbers.before_key.view()).append(entry.key);
   out.append(numbers.before_value.view()).append(entry.value);
 }

@@ -21,6 +21,7 @@ namespace {
 constexpr std::size_t kStepCost = kOperationCost / 2;
 // Short replies are written without asking for room.
 constexpr std::size_t kSlackBytes = kKiB;
+constexpr std::size_t kUsualArguments = 8;
 
 Failure Malformed() { return Fail(ErrorKind::kInvalid, "a forwarded batch is malformed"); }
 
@@ -144,6 +145,7 @@ Task<Result<>> RunSteps(const Batch& batch, const Header& header, Decoder& steps
   // A short block follows the writes of its pipeline, and must leave those where they are.
   const std::size_t written_before = call.transaction.written_bytes();
   Step step;
+  step.args.reserve(kUsualArguments);
   Lookahead lookahead(call.transaction, step, steps);
   while (!steps.rest().empty()) {
     if (meter.MustRest()) co_await meter.Rest();
