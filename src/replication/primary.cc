@@ -129,6 +129,8 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     if (clock_.times_told_ahead() > told_ahead) postdated = std::max(postdated, {clock_.told()});
 
     if (!timely) timely = co_await time.AskClocks();
+    // The commit first: the confirmation has nearly always come by then, so it is woken only once.
+    while (timely && store_.history().committed() < awaited) co_await committed_.Wait();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
     if (!timely && !context_.links.ExpectsAnotherClock()) {
       co_return Fail(ErrorKind::kUnavailable,
@@ -140,7 +142,6 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
       Rare<"replication: the clocks did not bear out a request's time">();
       continue;
     }
-    while (store_.history().committed() < awaited) co_await committed_.Wait();
     if (postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(*postdated));
     co_return ran.map([](LogIndex /*awaited*/) {});
   }
