@@ -141,40 +141,77 @@ Task<Result<std::size_t>> AwaitMoreRoom(Session& session, std::size_t too_little
 
 // Nobody knows a reply's size beforehand, and thousands of batches may be in flight. So each sets
 // aside room for what it expects, and asks again with more if that was too little.
-Task<Result<Footer>> RunWithRoom(Session& session, Header& header, bool repeat) {
+std::size_t SetRoomAside(Session& session) {
   Buffer& replies = session.seat.replies;
-  header.room_bytes = std::clamp(session.expected_reply_bytes, kUsualRoomBytes, kMaxMessageBytes);
+  const std::size_t room =
+      std::clamp(session.expected_reply_bytes, kUsualRoomBytes, kMaxMessageBytes);
   // A guess must not take the room that others know they need.
-  const std::size_t guess = session.unread_bytes() + header.room_bytes;
-  if (guess > replies.most_bytes() / 2 || !replies.TryHold(guess)) {
-    header.room_bytes = kGuaranteedBytes / 2;
+  const std::size_t guess = session.unread_bytes() + room;
+  return guess <= replies.most_bytes() / 2 && replies.TryHold(guess) ? room : kGuaranteedBytes / 2;
+}
+
+// Not inlined, or its temporaries would be in the frame of every request.
+[[gnu::noinline]] void TakeOutcome(const Result<>& ran, std::string& out, std::size_t start,
+                                   Result<Footer>& footer) {
+  footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+}
+
+Task<> RunRoutedInto(Session& session, Header& header, bool repeat, Result<Footer>& footer) {
+  footer = co_await RunRouted(session, header, {repeat});
+}
+
+// Returns whether there is more room now. If not, `footer` has the reply.
+Task<bool> WidenRoom(Session& session, Header& header, Result<Footer>& footer) {
+  const Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
+  session.found_no_room = !more;
+  if (more) {
+    header.room_bytes = *more;
+  } else {
+    footer = Failure(more.error());
   }
+  co_return more.has_value();
+}
+
+// Session::Submit. Its frame lasts until the commit, by when it has left the processor's cache. So
+// it is kept small, and the footer is the caller's.
+Task<> SubmitInto(Session& session, Header& header, bool repeat, Result<Footer>& footer) {
+  header.protocol = session.profile.protocol;
+  session.found_no_room = false;
+  const Session::Load load{session.batch.access() >= Access::kShrink, session.batch.size_bytes(),
+                           header.may_wait};
+  if (session.MustWaitToSend(load)) co_await session.AwaitSending(load);
+  const Uptime began = session.commons.runtime.Now();
+  header.room_bytes = SetRoomAside(session);
   for (;; repeat = true) {
     ++session.commons.counters.batches;
     std::string& out = session.out.text();
     const std::size_t start = out.size();
-    Result<Footer> footer;
     bool routed = session.routed();
     if (!routed) {
       const Result<> ran = co_await session.tenant->RunIn(
           0, session.Seal(session.batch, header, repeat), out, &session.pipe.attendance());
-      footer = ran ? TakeFooter(out, start) : Failure(ran.error());
+      TakeOutcome(ran, out, start, footer);
       if (footer && footer->must_resend()) [[unlikely]] {
         Rare<"redis: a database turns out to have partitions">();
         TakeBackLastStep(header, *footer, out);
         routed = repeat = footer->steps_done == 0;
       }
     }
-    if (routed) footer = co_await RunRouted(session, header, {repeat});
+    if (routed) co_await RunRoutedInto(session, header, repeat, footer);
     if (!footer) Truncate(out, start);
-    replies.Hold(session.unread_bytes());
+    session.seat.replies.Hold(session.unread_bytes());
     if (footer || footer.error().message != kNeedsRoom) {
       session.ExpectReplies(out.size() - start);
-      co_return footer;
+      break;
     }
-    Result<std::size_t> more = co_await AwaitMoreRoom(session, header.room_bytes);
-    session.found_no_room = !more;
-    NEAP_CO_LET(header.room_bytes, std::move(more));
+    if (!co_await WidenRoom(session, header, footer)) break;
+  }
+  session.NoteSent(load, began, footer || session.found_no_room);
+  if (footer) {
+    for (Bookmark& bookmark : footer->bookmarks)
+      session.commons.backend.cursors().Save(session.tenant->id(), std::move(bookmark));
+  } else if (!session.found_no_room) {
+    footer.error() = session.Explain(footer.error(), load.writes);
   }
 }
 
@@ -268,7 +305,9 @@ Task<> Session::AddGradually(Access access, Args args) {
 }
 
 Task<> Session::TryBatch() {
-  const Result<Footer> footer = co_await Submit({});
+  Header header;
+  Result<Footer> footer;
+  co_await SubmitInto(*this, header, /*repeat=*/false, footer);
   if (footer) {
     batch.Drop(std::max<std::size_t>(footer->steps_done, 1));
   } else if (found_no_room) {
@@ -290,19 +329,9 @@ Task<> Session::TryBatch() {
 }
 
 Task<Result<Footer>> Session::Submit(Header header, bool repeat) {
-  header.protocol = profile.protocol;
-  found_no_room = false;
-  const Load load{batch.access() >= Access::kShrink, batch.size_bytes(), header.may_wait};
-  if (MustWaitToSend(load)) co_await AwaitSending(load);
-  const Uptime began = commons.runtime.Now();
-  Result<Footer> footer = co_await RunWithRoom(*this, header, repeat);
-  NoteSent(load, began, footer || found_no_room);
-  if (footer) {
-    for (Bookmark& bookmark : footer->bookmarks)
-      commons.backend.cursors().Save(tenant->id(), std::move(bookmark));
-  }
-  if (footer || found_no_room) co_return footer;
-  co_return Failure(Explain(footer.error(), load.writes));
+  Result<Footer> footer;
+  co_await SubmitInto(*this, header, repeat, footer);
+  co_return footer;
 }
 
 bool Session::MustWaitToSend(Load load) const {
