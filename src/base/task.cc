@@ -9,6 +9,16 @@
 namespace neap {
 namespace {
 
+constexpr std::size_t kLineBytes = 64;
+
+std::size_t Lines(std::size_t size) { return (size + kLineBytes - 1) / kLineBytes; }
+
+// The memory need not be there any longer.
+void Prefetch(const void* start, std::size_t lines) {
+  for (std::size_t line = 0; line < lines; ++line)
+    __builtin_prefetch(static_cast<const char*>(start) + (line * kLineBytes), 0, 2);
+}
+
 // Frames that have ended, in a stack for each size.
 class SpareFrames {
  public:
@@ -26,7 +36,10 @@ class SpareFrames {
     const std::size_t lines = Lines(size);
     if (lines >= tops_.size() || tops_[lines] == nullptr) return ::operator new(lines * kLineBytes);
     room_bytes_ += lines * kLineBytes;
-    return std::exchange(tops_[lines], tops_[lines]->below);
+    Spare* const taken = std::exchange(tops_[lines], tops_[lines]->below);
+    // Requests begin in bursts, and the next one's frames have lain here since the last burst.
+    if (tops_[lines] != nullptr) Prefetch(tops_[lines], lines);
+    return taken;
   }
 
   void Give(void* frame, std::size_t size) {
@@ -40,9 +53,6 @@ class SpareFrames {
   struct Spare {
     Spare* below;
   };
-
-  static constexpr std::size_t kLineBytes = 64;
-  static std::size_t Lines(std::size_t size) { return (size + kLineBytes - 1) / kLineBytes; }
 
   std::array<Spare*, 64> tops_{};
   // Enough for the requests of one busy turn. Reuse would hide a late use from the sanitizer.
