@@ -1,23 +1,17 @@
 #include "base/task.h"
 
+#include <algorithm>
 #include <array>
 #include <new>
 
 #include "base/check.h"
 #include "base/loop_id.h"
+#include "base/prefetch.h"
 
 namespace neap {
 namespace {
 
-constexpr std::size_t kLineBytes = 64;
-
-std::size_t Lines(std::size_t size) { return (size + kLineBytes - 1) / kLineBytes; }
-
-// The memory need not be there any longer.
-void Prefetch(const void* start, std::size_t lines) {
-  for (std::size_t line = 0; line < lines; ++line)
-    __builtin_prefetch(static_cast<const char*>(start) + (line * kLineBytes), 0, 2);
-}
+std::size_t Lines(std::size_t size) { return (size + kCacheLineBytes - 1) / kCacheLineBytes; }
 
 // Frames that have ended, in a stack for each size.
 class SpareFrames {
@@ -34,18 +28,20 @@ class SpareFrames {
 
   void* Take(std::size_t size) {
     const std::size_t lines = Lines(size);
-    if (lines >= tops_.size() || tops_[lines] == nullptr) return ::operator new(lines * kLineBytes);
-    room_bytes_ += lines * kLineBytes;
+    if (lines >= tops_.size() || tops_[lines] == nullptr)
+      return ::operator new(lines * kCacheLineBytes);
+    room_bytes_ += lines * kCacheLineBytes;
     Spare* const taken = std::exchange(tops_[lines], tops_[lines]->below);
     // Requests begin in bursts, and the next one's frames have lain here since the last burst.
-    if (tops_[lines] != nullptr) Prefetch(tops_[lines], lines);
+    if (tops_[lines] != nullptr) Prefetch(tops_[lines], size);
     return taken;
   }
 
   void Give(void* frame, std::size_t size) {
     const std::size_t lines = Lines(size);
-    if (lines >= tops_.size() || lines * kLineBytes > room_bytes_) return ::operator delete(frame);
-    room_bytes_ -= lines * kLineBytes;
+    if (lines >= tops_.size() || lines * kCacheLineBytes > room_bytes_)
+      return ::operator delete(frame);
+    room_bytes_ -= lines * kCacheLineBytes;
     tops_[lines] = new (frame) Spare{tops_[lines]};
   }
 
@@ -57,6 +53,48 @@ class SpareFrames {
   std::array<Spare*, 64> tops_{};
   // Enough for the requests of one busy turn. Reuse would hide a late use from the sanitizer.
   std::size_t room_bytes_ = __has_feature(address_sanitizer) ? 0 : std::size_t{2} << 20;
+};
+
+// The memory that a task will need when it wakes: its frames, outermost first. It is only a guess,
+// since one task may make a frame that another runs and frees.
+class WorkingSet {
+ public:
+  WorkingSet() = default;
+  WorkingSet(const WorkingSet&) = delete;
+  WorkingSet& operator=(const WorkingSet&) = delete;
+  ~WorkingSet() {
+    if (current == this) current = nullptr;
+  }
+
+  static inline thread_local WorkingSet* current = nullptr;  // The running task's.
+
+  void Add(const void* start, std::size_t size) {
+    if (count_ == starts_.size()) return;
+    starts_[count_] = start;
+    lines_[count_++] = std::min(Lines(size), kMostLines);
+  }
+
+  // With all that were added after it.
+  void Remove(const void* start) {
+    for (std::uint8_t i = count_; i-- > 0;) {
+      if (starts_[i] != start) continue;
+      count_ = i;
+      return;
+    }
+  }
+
+  void Prefetch() const {
+    for (std::size_t i = 0; i < count_; ++i)
+      neap::Prefetch(starts_[i], lines_[i] * kCacheLineBytes);
+  }
+
+ private:
+  static constexpr std::size_t kMostBlocks = 15;
+  static constexpr std::size_t kMostLines = 40;
+
+  std::uint8_t count_ = 0;
+  std::array<std::uint8_t, kMostBlocks> lines_{};
+  std::array<const void*, kMostBlocks> starts_{};
 };
 
 thread_local SpareFrames spare_frames;
@@ -77,6 +115,7 @@ struct Root {
 
     Signal::Waiter start{ready};
     LoopId loop = CurrentLoop();
+    WorkingSet working_set;
   };
 
   promise_type* promise;
@@ -84,19 +123,41 @@ struct Root {
 
 Root Run(Task<> task) { co_await task; }
 
+Root::promise_type* RootOf(internal::Spawned* task) {
+  return static_cast<Root::promise_type*>(task);  // NOLINT(*-downcast): nothing else is spawned
+}
+
 // A task that RunAtOnce runs outside any other belongs to no loop.
-LoopId LoopOf(const internal::Spawned* task) {
-  // NOLINTNEXTLINE(*-static-cast-downcast): nothing else is spawned
-  return task == nullptr ? LoopId{} : static_cast<const Root::promise_type*>(task)->loop;
+LoopId LoopOf(internal::Spawned* task) { return task == nullptr ? LoopId{} : RootOf(task)->loop; }
+
+// Each step reads only what an earlier call has fetched.
+void PrefetchAhead(const internal::LinkedList<Signal::Waiter>& waiters) {
+  constexpr std::size_t kUsualFrameBytes = 640;
+  auto next = waiters.begin();
+  if (next == waiters.end()) return;
+  if (next->task != nullptr) RootOf(next->task)->working_set.Prefetch();
+  if (++next == waiters.end()) return;
+  Prefetch(next->handle.address(), kUsualFrameBytes);
+  if (next->task != nullptr) Prefetch(next->task, sizeof(Root::promise_type));
+  if (++next != waiters.end()) Prefetch(&*next, sizeof(*next) + kCacheLineBytes);
 }
 
 }  // namespace
 
 // NOLINTNEXTLINE(*-new-delete-overloads)
-void* internal::Frame::operator new(std::size_t size) { return spare_frames.Take(size); }
+void* internal::Frame::operator new(std::size_t size) {
+  void* const frame = spare_frames.Take(size);
+  PrefetchOnWaking(frame, size);
+  return frame;
+}
 
 void internal::Frame::operator delete(void* frame, std::size_t size) {
+  if (WorkingSet::current != nullptr) WorkingSet::current->Remove(frame);
   spare_frames.Give(frame, size);
+}
+
+void PrefetchOnWaking(const void* start, std::size_t size) {
+  if (WorkingSet::current != nullptr) WorkingSet::current->Add(start, size);
 }
 
 void Signal::Waiter::await_suspend(std::coroutine_handle<> suspended) {
@@ -136,10 +197,13 @@ void RunReady() {
   while (!ready.waiters_.empty()) {
     const Signal::Waiter& waiter = ready.waiters_.front();
     ready.waiters_.pop_front();
+    PrefetchAhead(ready.waiters_);
     running = waiter.task;
+    WorkingSet::current = running != nullptr ? &RootOf(running)->working_set : nullptr;
     const OnLoop on(LoopOf(running));
     waiter.handle.resume();
     running = nullptr;
+    WorkingSet::current = nullptr;
   }
 }
 

@@ -1,5 +1,6 @@
 #include "redis/connection.h"
 
+#include "base/prefetch.h"
 #include "base/rare.h"
 #include "redis/limits.h"
 
@@ -103,6 +104,8 @@ void Connection::OnClosed(const Error& /*why*/) {
 
 // Every request passes through here, and is paid for, whatever becomes of it.
 Task<> Connection::Serve() {
+  PrefetchOnWaking(this, sizeof(*this));
+  PrefetchOnWaking(stream_.get(), sizeof(*stream_));
   tenancy::Pace& pace = session_.seat.pace;
   while (!session_.quitting) {
     if (!session_.has_batch() && parser_.has_input() &&

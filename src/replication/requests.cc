@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/rare.h"
 
 namespace neap::replication {
@@ -13,6 +14,7 @@ Task<Result<Served>> Requests::Request::Run(Task<Result<>> work) {
 }
 
 Task<> Requests::Request::Finish(Task<Result<>> work) {
+  PrefetchOnWaking(this, sizeof(*this));
   outcome_ = (co_await work).map([] { return Served::kDone; });
   unlink();
   ended_.NotifyAll();
