@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "io/scheduled.h"
+#include "redis/connection.h"
 #include "redis/desk.h"
 
 namespace neap::redis {
@@ -24,7 +26,10 @@ Desks::Post::Post(Desks& desks, std::unique_ptr<io::Annex> opened)
         annex->Post([desk = desk, notes = std::move(notes)] { desk->Read(*notes); });
       }) {
   const auto read = [&desks, this](const Outbox<FromDesk>::Notes& notes) {
-    for (FromDesk& note : *notes) std::visit([&](auto& each) { desks.On(*this, each); }, note);
+    for (std::span<FromDesk> rest = *notes; !rest.empty(); rest = rest.subspan(1)) {
+      desks.PrefetchAhead(rest);
+      std::visit([&](auto& each) { desks.On(*this, each); }, rest.front());
+    }
   };
   auto made = std::make_shared<Desk>(*annex, desks.backend_,
                                      [&from = *annex, read](Outbox<FromDesk>::Notes notes) {
@@ -103,6 +108,21 @@ Lendable* Desks::Find(LoanId id) const {
 }
 
 // ---- Notes from the desks. The loop may have closed the connection meanwhile.
+
+// The connection is found through its stream, so that is fetched sooner.
+void Desks::PrefetchAhead(std::span<const FromDesk> notes) const {
+  const auto input_at = [&](std::size_t i) {
+    return i < notes.size() ? std::get_if<Input>(&notes[i]) : nullptr;
+  };
+  if (const Input* const input = input_at(2)) {
+    Prefetch(input->bytes.data(), std::min(input->bytes.size(), kKiB));
+    if (const Lendable* const stream = Find(input->id)) Prefetch(stream, sizeof(Lendable));
+  }
+  if (const Input* const input = input_at(1)) {
+    if (const Lendable* const stream = Find(input->id))
+      Prefetch(stream->receiver_, sizeof(Connection));
+  }
+}
 
 void Desks::On(Post& /*post*/, Input& note) {
   if (Lendable* const connection = Find(note.id)) connection->OnInput(note);

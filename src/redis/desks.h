@@ -55,6 +55,7 @@ class Desks {
     posts_[connection.desk_].outbox.Add(std::move(note));
   }
 
+  void PrefetchAhead(std::span<const FromDesk> notes) const;
   void On(Post& post, Input& note);
   void On(Post& post, AskForRecall& note);
   void On(Post& post, Return& note);
