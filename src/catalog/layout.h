@@ -24,6 +24,7 @@ inline constexpr const char* kController = "neap/directory/controller";
 inline constexpr const char* kBackups = "neap/backup/";
 inline constexpr const char* kClones = "neap/clones/";
 inline constexpr const char* kSidelines = "neap/sidelines";
+inline constexpr const char* kDrags = "neap/drags";
 inline constexpr const char* kFolders = "neap/folders/";
 inline constexpr const char* kFolderHistories = "neap/folder-history/";
 inline constexpr const char* kStarts = "neap/start/";

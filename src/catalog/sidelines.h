@@ -24,16 +24,18 @@ class Sidelines {
 
   // Of every host. One that has no zone has an empty one.
   using Zones = std::map<NodeName, std::string>;
-  // Each needs its own, except in the zone that has most of them, if under half of all hosts are
-  // there.
+  // Whether under half of all hosts are there.
+  [[nodiscard]] static bool IsMinority(const std::string& zone, const Zones& zones);
+  // Each needs its own, except in the zone that has most of them, if that is a minority.
   [[nodiscard]] static std::size_t PlacesNeeded(const std::vector<NodeName>& aside,
                                                 const Zones& zones);
 
   Sidelines(io::Runtime& runtime, io::Consensus& consensus, NodeName host)
       : runtime_(runtime), consensus_(consensus), host_(std::move(host)) {}
 
-  // Takes a place, or renews it. False if others have them all.
-  Task<Result<bool>> Take(std::size_t places, Zones zones = {});
+  // Takes a place, or renews it if that is due. False if others have them all. A host that is
+  // `resting` is only waiting out its probation, and loses its place to one that is slow now.
+  Task<Result<bool>> Take(std::size_t places, Zones zones = {}, bool resting = false);
   Task<Result<>> Leave();
 
  private:

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/rare.h"
+#include "catalog/sidelines.h"
 #include "tests/host/cluster.h"
 #include "tests/host/shortest_interval.h"
 
@@ -461,8 +462,8 @@ TEST_F(SlowHostTest, OneWhoseDiskSlowsJustAfterItsStartShouldStepAsideToo) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 2 * usual) << "bug 29.121", "bug 29.121");
 }
 
-// In a large fleet a tenth of the hosts are then aside at any time, and not always the same ones.
-TEST_F(SlowHostTest, OneThatIsSlowNowAndThenShouldNotLeaveItsDatabasesShortForLonger) {
+// It is replaced, since it would be aside for good.
+TEST_F(SlowHostTest, OneThatIsSlowNowAndThenDoesNotLeaveItsDatabasesShortForLong) {
   WriteFor(10s);
   int seconds_short = 0;
   for (int second = 0; second < 120; ++second) {
@@ -472,7 +473,7 @@ TEST_F(SlowHostTest, OneThatIsSlowNowAndThenShouldNotLeaveItsDatabasesShortForLo
     if (cluster.InSync().size() < 3) ++seconds_short;
   }
   RecordProperty("seconds_short", seconds_short);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(seconds_short, 60) << "bug 27.31", "bug 27.31");
+  EXPECT_LE(seconds_short, 60);
 }
 
 }  // namespace

@@ -6,9 +6,9 @@
 #include <numeric>
 
 #include "base/checksum.h"
-#include "base/rare.h"
 #include "base/units.h"
 #include "files/common.h"
+#include "host/health/aside.h"
 
 namespace neap::host {
 namespace {
@@ -23,6 +23,9 @@ constexpr Duration kAskPause = 50ms;
 // After a slow answer, or losses. At the usual pace, a link that loses one packet in five often
 // seems sound.
 constexpr Duration kDoubtfulAskPause = 15ms;
+// Where much of the fleet limps, every link is in doubt, and a closer look would only add to its
+// load.
+constexpr Duration kUnevenAskPause = 150ms;
 constexpr Duration kWantedFor = 3s;
 constexpr std::size_t kMostPeers = 4;
 
@@ -31,8 +34,8 @@ constexpr int kTimesItsPeers = 4;
 constexpr Duration kConfirmation = 1s;
 
 // A thread that only sleeps is let in at once even where others have taken the processor. So while
-// a loop is this late, its host and the peers that it asks each compute a little in every lap.
-constexpr Duration kStrain = kLeastDrag / 2;
+// a loop is late by half of a drag that would count, its host and the peers that it asks each
+// compute this much in every lap.
 constexpr Duration kTrialWork = 10ms;
 // TCP waits 200 ms to send again. No loop is held up for this long without its gauge seeing it.
 constexpr Duration kLeastStall = kMostPause;
@@ -45,14 +48,6 @@ constexpr Duration kLongStallsWithin = 15s;
 // until the host has recovered.
 constexpr Duration kResendDrag = 200ms;
 constexpr Duration kStallMemory = 15s;
-
-// It must walk well for this long to come back, and twice as long after each relapse.
-constexpr Duration kFirstProbation = 5s;
-constexpr Duration kLongestProbation = 30s;
-constexpr Duration kForgiveness = 10min;
-
-constexpr Duration kRenewPlace = catalog::Sidelines::kTerm / 3;
-constexpr Duration kAskForPlace = 2s;
 
 io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
   // A peer's figures must not be able to overflow the gauge.
@@ -70,6 +65,14 @@ Duration LastCommitTime(const Gauge& commits, Uptime now, Duration lateness) {
 }
 
 }  // namespace
+
+Gait::Gait(replication::Replicas& replicas)
+    : replicas_(replicas),
+      context_(replicas.context()),
+      aside_(std::make_unique<Aside>(context_, [this] { SetConditions(); })),
+      disks_(replicas.contexts().size()) {}
+
+Gait::~Gait() = default;
 
 void Gait::Start(rpc::Handlers& handlers) {
   handlers.On<AskDrag>([this](rpc::Channel& link, AskDrag ask) -> Task<Result<AskDrag::Reply>> {
@@ -92,6 +95,8 @@ void Gait::Start(rpc::Handlers& handlers) {
   scope_.Spawn(Run());
 }
 
+bool Gait::slow() const { return aside_->slow(); }
+
 bool Gait::TenantsActive() const {
   return std::ranges::any_of(replicas_.contexts(), [](const replication::Context& folder) {
     return folder.files.errands().pace().tenants_active();
@@ -99,7 +104,7 @@ bool Gait::TenantsActive() const {
 }
 
 bool Gait::Measuring() const {
-  return slow_ || TenantsActive() || context_.runtime.Now() < wanted_until_ ||
+  return slow() || TenantsActive() || context_.runtime.Now() < wanted_until_ ||
          std::ranges::any_of(disks_, [this](const Disk& disk) { return InDoubt(disk); });
 }
 
@@ -129,7 +134,7 @@ Task<> Gait::SampleProcessor() {
   co_await io::Sleep(runtime, rest);
   lateness_.AddSerial(runtime.Now(), runtime.Now() - due, false);
   const Duration sample = co_await lost.Get();
-  processor_.Add(runtime.Now(), sample, !slow_);
+  processor_.Add(runtime.Now(), sample, !slow());
 }
 
 void Gait::SampleDisk(const replication::Context& folder) {
@@ -154,17 +159,17 @@ void Gait::SampleDisk(const replication::Context& folder) {
   const auto bytes = static_cast<double>(folder.logged_bytes -
                                          std::exchange(disk.logged_bytes, folder.logged_bytes));
   const Duration sample = Beyond(taken, TimeToCarry(bytes)) / syncs;
-  disk.commits.AddSerial(now, sample, !slow_);
+  disk.commits.AddSerial(now, sample, !slow());
   const bool doubtful = sample >= disk.commits.usual() + kLeastDrag + (kTurnsWaited * Lateness());
   disk.doubted_until = doubtful ? now + kDiskDoubtedFor : now;
 }
 
 // With few commits or none to time, it can be called neither slow nor well without being tried.
 bool Gait::InDoubt(const Disk& disk) const {
-  const Duration slow = disk.commits.usual() + kLeastDrag;
-  if (slow_) return disk.commits.worst() >= slow;
+  const Duration limit = disk.commits.usual() + kLeastDrag;
+  if (slow()) return disk.commits.worst() >= limit;
   return peers_.size() >= 2 && context_.runtime.Now() < disk.doubted_until &&
-         disk.commits.recent() >= slow;
+         disk.commits.recent() >= limit;
 }
 
 Task<> Gait::TryDisk(const replication::Context& folder) {
@@ -204,7 +209,7 @@ void Gait::ChoosePeers() {
   names.reserve(load.peers.size());
   for (const catalog::Load::Peer& peer : load.peers) names.push_back(peer.host);
   for (const auto& [name, peer] : peers_) {
-    const bool kept = slow_ && context_.directory.Find(name) != nullptr;
+    const bool kept = slow() && context_.directory.Find(name) != nullptr;
     if (kept && std::ranges::count(names, name) == 0) names.push_back(name);
   }
   std::ranges::sort(names, {}, [seed = Checksum(context_.self)](const NodeName& name) {
@@ -226,7 +231,8 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     const std::uint64_t carried_before = link->carried_bytes();
     const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag ||
                           SeveralLinksLose(&LossGauge::some);
-    co_await io::Sleep(runtime, doubtful ? kDoubtfulAskPause : kAskPause);
+    const Duration pause = doubtful ? kDoubtfulAskPause : kAskPause;
+    co_await io::Sleep(runtime, aside_->bar() > kLeastDrag ? kUnevenAskPause : pause);
     if (runtime.Now() - peer.heard > kWordLasts) peer.said.reset();
     if (link->channel() == nullptr) continue;
     const Uptime asked = runtime.Now();
@@ -263,8 +269,8 @@ void Gait::NoteTrip(Peer& peer, Duration trip) {
     peer.stalled_before = std::exchange(peer.stalled_last, context_.runtime.Now());
   }
   if (LossDrag(excess(peer, trip)) >= kLeastDrag) stalled_last_ = context_.runtime.Now();
-  peer.round_trip.AddSerial(context_.runtime.Now(), trip, !slow_);
-  stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow_);
+  peer.round_trip.AddSerial(context_.runtime.Now(), trip, !slow());
+  stalls_.Add(context_.runtime.Now(), std::min(excess(peer, trip), elsewhere), !slow());
 }
 
 // Lost packets stall each link only now and then, but one or another of them most of the time.
@@ -286,7 +292,7 @@ Duration Gait::Lateness() const {
   return lateness_.Excess(context_.runtime.Now()).value_or(0us) + lateness_.usual();
 }
 
-bool Gait::Strained() const { return lateness_.recent() >= kStrain; }
+bool Gait::Strained() const { return lateness_.recent() >= aside_->bar() / 2; }
 
 Duration Gait::DragOf(const Disk& disk) const {
   const Duration excess = disk.commits.Excess(context_.runtime.Now()).value_or(0us);
@@ -317,7 +323,7 @@ Gait::Drag Gait::OwnDrag() const {
   };
   if (std::ranges::count_if(peers_, keeps_stalling) >= 2)
     drag.network = std::max(drag.network, kLongStall);
-  if (stalled_last_ && SeveralLinksLose(slow_ ? &LossGauge::some : &LossGauge::steady))
+  if (stalled_last_ && SeveralLinksLose(slow() ? &LossGauge::some : &LossGauge::steady))
     drag.network = std::max(drag.network, kResendDrag);
   drag.usual += Beyond(usual, backlogs_.drag());  // A queue may have come with the first tenant.
   return drag;
@@ -348,7 +354,7 @@ bool Gait::NetworkInDoubt() const {
 
 void Gait::Judge() {
   const Uptime now = context_.runtime.Now();
-  if (!slow_ && stalled_last_ && now - *stalled_last_ > kStallMemory) stalled_last_.reset();
+  if (!slow() && stalled_last_ && now - *stalled_last_ > kStallMemory) stalled_last_.reset();
   Drag drag = OwnDrag();
   if (backlogs_.excused()) drag.network = backlogs_.blamed();
   total_.Add(now, drag.total(), false);
@@ -356,16 +362,12 @@ void Gait::Judge() {
   if (dragging) dragged_last_ = now;
   if (!dragging || !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
     if (dragging || now - dragged_last_ > kConfirmation) limping_since_.reset();
-    if (slow_ && NetworkInDoubt()) limped_last_ = now;
-    if (!slow_ || now - limped_last_ < probation_) return;
-    spdlog::info("this host is as fast as its peers again");
-    slow_ = false;
-    SetAside(false);
-    return recovered_.NotifyAll();
+    if (slow()) NetworkInDoubt() ? aside_->OnDoubt() : aside_->OnWell();
+    return;
   }
 
   limping_since_ = limping_since_.value_or(now);
-  if (!slow_ && now - *limping_since_ < kConfirmation) return;
+  if (!slow() && now - *limping_since_ < kConfirmation) return;
   const Duration most = std::max({drag.disk, drag.processor, drag.network});
   const auto* const part = most == drag.disk      ? "disk"
                            : most == drag.network ? "network"
@@ -378,51 +380,24 @@ void Gait::Judge() {
     if (disks_.size() > 1 && DragOf(disk) == most) cause_ += " in " + folder.path;
   }
   by_network_ = drag.network >= kLeastDrag;
-  grave_ = (slow_ && grave_) || drag.total() >= replication::kSilence;
-  SetAside(aside_ || grave_);
-  const Uptime limped_before = std::exchange(limped_last_, now);
-  if (standing_aside_.empty()) standing_aside_.Spawn(StandAside());
-  if (std::exchange(slow_, true)) return;
-  if (now - limped_before > kForgiveness) probation_ = {};
-  probation_ = std::clamp(2 * probation_, kFirstProbation, kLongestProbation);
+  aside_->OnLimp(drag.total());
+  SetConditions();
 }
 
-// Without the catalog it stays where it is, as its databases must too.
-Task<> Gait::StandAside() {
-  while (slow_) {
-    catalog::Sidelines::Zones zones;
-    for (const auto& [name, node] : context_.directory.nodes()) {
-      if (node.role == catalog::Role::kHost) zones[name] = node.zone;
-    }
-    const std::size_t places = catalog::Sidelines::PlacesFor(zones.size());
-    const Result<bool> placed = co_await sidelines_.Take(places, std::move(zones));
-    if (!slow_) break;
-    if (placed) SetAside(*placed || grave_);
-    if (placed == false) Rare<"host: too many had stepped aside">();
-    co_await io::WaitAtMost(context_.runtime, placed == true ? kRenewPlace : kAskForPlace,
-                            recovered_);
-  }
-  std::ignore = co_await sidelines_.Leave();
-}
-
-void Gait::SetAside(bool aside) {
-  if (!std::exchange(aside_, aside) && aside) {
-    Rare<"host: it stepped aside for being slow">();
+void Gait::SetConditions() {
+  const auto was_aside = [](const replication::Context& folder) { return folder.condition.slow; };
+  if (aside_->aside() && std::ranges::none_of(replicas_.contexts(), was_aside))
     spdlog::warn("giving way to other hosts, since {}", cause_);
-    aside_since_ = context_.runtime.Now();
-  }
   for (replication::Context& folder : replicas_.contexts()) {
-    replicas_.SetCondition(&replication::Condition::slow, aside && disks_[folder.folder].lame,
-                           &folder);
+    replicas_.SetCondition(&replication::Condition::slow,
+                           aside_->aside() && disks_[folder.folder].lame, &folder);
   }
 }
 
-std::string Gait::trouble() const { return slow_ ? cause_ : ""; }
+std::string Gait::trouble() const { return aside_->stands_out() ? cause_ : ""; }
 
 Result<> Gait::CheckWorthKeeping() const {
-  if (!aside_ || limped_last_ - aside_since_ < context_.directory.settings().replace_after) {
-    return {};
-  }
+  if (!aside_->hopeless()) return {};
   return Fail(ErrorKind::kSystem, "it has long been slow: {}", cause_);
 }
 

@@ -1,5 +1,5 @@
 // host/health/gait.h: notices that this host has become much slower than its peers, and steps it
-// aside.
+// aside: see aside.h.
 //
 // Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
 // and its network add to that, beyond what they usually do. It counts as slow only while most of
@@ -11,10 +11,10 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
-#include "catalog/sidelines.h"
 #include "host/health/drag.h"
 #include "host/health/gauge.h"
 #include "host/routing/backlogs.h"
@@ -22,10 +22,12 @@
 
 namespace neap::host {
 
+class Aside;
+
 class Gait {
  public:
-  explicit Gait(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()), disks_(replicas.contexts().size()) {}
+  explicit Gait(replication::Replicas& replicas);
+  ~Gait();
 
   // It measures only while tenants are active, here or on a peer.
   void Start(rpc::Handlers& handlers);
@@ -64,6 +66,7 @@ class Gait {
     Duration usual{};  // Of a commit, without any of them.
   };
 
+  [[nodiscard]] bool slow() const;
   [[nodiscard]] bool TenantsActive() const;
   [[nodiscard]] bool Measuring() const;
   [[nodiscard]] Duration Lateness() const;
@@ -84,12 +87,11 @@ class Gait {
   Task<> Ask(NodeName name, Peer& peer);
   void NoteTrip(Peer& peer, Duration trip);
   void Judge();
-  Task<> StandAside();
-  void SetAside(bool aside);
+  void SetConditions();
 
   replication::Replicas& replicas_;
   replication::Context& context_;
-  catalog::Sidelines sidelines_{context_.runtime, context_.catalog.consensus(), context_.self};
+  const std::unique_ptr<Aside> aside_;
 
   std::vector<Disk> disks_;  // By folder.
   Gauge processor_;
@@ -102,19 +104,10 @@ class Gait {
   Uptime wanted_until_{};
   Uptime trial_until_{};
 
-  bool slow_ = false;
-  bool aside_ = false;
   bool by_network_ = false;
-  // It has been as bad as silent, which gets a host evicted however many others have been.
-  bool grave_ = false;
   std::optional<Uptime> limping_since_;
   Uptime dragged_last_{};
-  Uptime limped_last_{};
-  Uptime aside_since_{};
-  Duration probation_{};
   std::string cause_;
-  Signal recovered_;
-  Scope standing_aside_;
   Scope scope_;
 };
 
