@@ -143,8 +143,8 @@ void ExpectItCalmsDown(std::size_t hosts, Duration length, std::size_t zones = 0
   // One a minute for every ten hosts. Each that steps aside makes two.
   EXPECT_LE(later.handovers, hosts * ((length - 1min) / 1min) / 10);
 
-  fleet.SlowDisk(7, 700ms);
-  fleet.Watch(6s);
+  fleet.SlowDisk(7, 900ms);
+  fleet.Watch(5s);
   EXPECT_TRUE(fleet.IsLeft(7));
 }
 
@@ -154,6 +154,17 @@ TEST(NoisyFleet, AlsoInThreeZones) { ExpectItCalmsDown(42, 3min, 3); }
 
 // It takes minutes.
 TEST(NoisyFleet, DISABLED_AlsoWithAHundredHostsForHalfAnHour) { ExpectItCalmsDown(100, 30min); }
+
+// They are a third of the hosts, and yet no sign of noise.
+TEST(CalmFleet, LeavesEveryHostOfASlowZone) {
+  NoisyFleet fleet(42, /*seed=*/1, /*zones=*/3);
+  for (std::size_t host = 0; host < 42; host += 3) fleet.SlowDisk(host, 100ms);
+  fleet.Watch(6s);
+  for (const Duration more : {0s, 20s}) {
+    if (more > 0s) fleet.Watch(more);
+    for (std::size_t host = 0; host < 42; host += 3) EXPECT_TRUE(fleet.IsLeft(host)) << host;
+  }
+}
 
 }  // namespace
 }  // namespace neap::host

@@ -11,10 +11,11 @@
 namespace neap::host {
 namespace {
 
-// It must walk well for this long to come back, and twice as long after each further bout, up to
-// the time that a host may be away.
+// It must walk well for this long to come back, and twice as long after each further bout.
 constexpr Duration kFirstProbation = 5s;
-constexpr Duration kLeastLongestProbation = 30s;
+// While databases are a copy short for it. One that has been replaced may have to wait for as long
+// as a host may be away.
+constexpr Duration kLongestProbation = 45s;
 constexpr Duration kForgiveness = 10min;
 // Lost packets show only now and then, so a shorter gap does not end a bout.
 constexpr Duration kBoutGap = 10s;
@@ -26,7 +27,7 @@ constexpr Duration kRelapseCost = 200s;
 
 // A drag is remembered for one or two of these.
 constexpr Duration kPeriod = 15s;
-constexpr int kTimesTheCommonDrag = 2;
+constexpr int kTimesTheCommonDrag = 3;
 // By then it is not merely among the first to have met what the whole fleet does.
 constexpr Duration kEstablished = 1min;
 // A fault that is no worse than the fleet's noise shows by lasting. One host in so many may go.
@@ -59,8 +60,9 @@ void Aside::OnLimp(Duration drag) {
   Update();
 }
 
-void Aside::OnWell() {
-  if (Now() - limped_last_ >= (bout_charged_ ? probation_ : kFirstProbation)) {
+void Aside::OnWell(bool has_replicas) {
+  const Duration earned = bout_charged_ ? probation_ : kFirstProbation;
+  if (Now() - limped_last_ >= (has_replicas ? std::min(earned, kLongestProbation) : earned)) {
     if (stands_out()) spdlog::info("this host is as fast as its peers again");
     slow_ = placed_ = false;
     worst_ = worst_before_ = {};
@@ -146,8 +148,7 @@ void Aside::ChargeBout() {
   if (walked > kForgiveness) probation_ = time_lost_ = {};
   const bool quick = probation_ > 0us && walked < kQuickRelapse;
   if (quick) time_lost_ += kRelapseCost;
-  const Duration longest =
-      std::max(context_.directory.settings().replace_after, kLeastLongestProbation);
+  const Duration longest = std::max(context_.directory.settings().replace_after, kLongestProbation);
   probation_ = std::clamp((quick ? 3 : 2) * probation_, kFirstProbation, longest);
 }
 

@@ -23,7 +23,7 @@ class Aside {
   // slow as it last was.
   void OnLimp(Duration drag);
   void OnDoubt() { OnLimp(last_drag_); }
-  void OnWell();
+  void OnWell(bool has_replicas);
 
   // From a limp until it has served its probation.
   [[nodiscard]] bool slow() const { return slow_; }

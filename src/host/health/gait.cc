@@ -362,8 +362,8 @@ void Gait::Judge() {
   if (dragging) dragged_last_ = now;
   if (!dragging || !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
     if (dragging || now - dragged_last_ > kConfirmation) limping_since_.reset();
-    if (slow()) NetworkInDoubt() ? aside_->OnDoubt() : aside_->OnWell();
-    return;
+    if (!slow()) return;
+    return NetworkInDoubt() ? aside_->OnDoubt() : aside_->OnWell(!replicas_.load().peers.empty());
   }
 
   limping_since_ = limping_since_.value_or(now);
