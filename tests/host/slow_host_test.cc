@@ -1,6 +1,5 @@
 // One host limps, or all do, while a tenant keeps writing.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -117,6 +116,41 @@ TEST_P(OneSlowHostTest, ByItsProcessor) {
   ExpectItStepsAside(host, "processor", usual);
 }
 
+// It has no better past to go by. The first write finds hosts idle, and their gauges empty.
+class SlowBeforeItsFirstWriteTest : public SlowHostTest,
+                                    public testing::WithParamInterface<std::size_t> {
+ protected:
+  void ExpectItIsLeft(const std::string& cause) {
+    WriteFor(1500ms);
+    ExpectItStepsAside(host, cause, 5ms);
+  }
+
+  const std::size_t host = GetParam();
+};
+INSTANTIATE_TEST_SUITE_P(PrimaryAndFollower, SlowBeforeItsFirstWriteTest, testing::Values(0, 2));
+
+TEST_P(SlowBeforeItsFirstWriteTest, ByItsDisk) {
+  SlowDisk(host, 200ms);
+  ExpectItIsLeft("disk");
+}
+
+TEST_P(SlowBeforeItsFirstWriteTest, ByLoss) {
+  LosePackets(host);
+  ExpectItIsLeft("network");
+}
+
+TEST_P(SlowBeforeItsFirstWriteTest, ByItsProcessor) {
+  SlowProcessor(host);
+  ExpectItIsLeft("processor");
+}
+
+TEST_F(SlowHostTest, NobodyIsEvictedIfAllDisksWereAlwaysSlowAndUneven) {
+  for (std::size_t host = 0; host < 4; ++host)
+    cluster.machine(host).disk().conditions().sync_latency = {10ms, host == 2 ? 150ms : 80ms};
+  WriteFor(1min);
+  EXPECT_FALSE(any_stepped_aside);
+}
+
 class LightLossTest : public SlowHostTest, public testing::WithParamInterface<std::uint64_t> {
  protected:
   LightLossTest() : SlowHostTest(GetParam()) {}
@@ -203,6 +237,42 @@ TEST_F(SlowHostTest, OneThatKeepsRelapsingStaysAside) {
     WriteFor(12s);
   }
   EXPECT_LE(cluster.Report(0).replication.admissions, 2);
+}
+
+// Its bouts are too far apart for any probation to span them.
+TEST_F(SlowHostTest, ItsTimeAsideAddsUpUntilItIsReplaced) {
+  catalog::Catalog catalog(cluster.worker().runtime(), cluster.worker().consensus());
+  ASSERT_TRUE(world.Run(catalog.UpdateSettings([](auto& settings) -> Result<> {
+    settings.replace_after = 40s;
+    return {};
+  })));
+  WriteFor(10s);
+  for (int bout = 0; bout < 3; ++bout) {
+    ASSERT_THAT(cluster.InSync(), Contains("host-2"));
+    SlowDisk(2);
+    WriteFor(15s);
+    cluster.machine(2).disk().conditions() = {};
+    WriteFor(bout < 2 ? 70s : 5s);
+  }
+  EXPECT_THAT(cluster.InSync(), testing::ElementsAre("host-0", "host-1", "host-3"));
+}
+
+TEST_F(SlowHostTest, OneThatCannotBeReplacedIsBackWithinAMinuteHoweverOftenItRelapsed) {
+  cluster.machine(3).Kill();
+  const auto write_for = [this](Duration length) {
+    for (const Duration end = world.elapsed() + length; world.elapsed() < end; world.RunFor(100ms))
+      ASSERT_EQ(cluster.Do(0, {"SET", "k", "v"}), "OK");
+  };
+  for (int bout = 0; bout < 6; ++bout) {
+    write_for(15s);
+    SlowDisk(2);
+    write_for(6s);
+    cluster.machine(2).disk().conditions() = {};
+  }
+  write_for(30s);
+  EXPECT_THAT(cluster.InSync(), Not(Contains("host-2")));
+  write_for(25s);
+  EXPECT_THAT(cluster.InSync(), Contains("host-2"));
 }
 
 TEST_F(SlowHostTest, ItWaitsItsTurnIfTooManyAreAside) {
@@ -450,16 +520,14 @@ TEST_F(SlowHostTest, NorIsOneThatWasAlwaysFarAway) {
   EXPECT_EQ(cluster.InSync().size(), 3);
 }
 
-// It takes that for its usual speed.
-TEST_F(SlowHostTest, OneWhoseDiskSlowsJustAfterItsStartShouldStepAsideToo) {
+TEST_F(SlowHostTest, OneWhoseDiskSlowsJustAfterItsStartStepsAsideToo) {
   const Duration usual = WriteFor(10s);
   cluster.machine(2).Kill();
   cluster.Start(2);
   WriteFor(1s);
   SlowDisk(2);
   WriteFor(15s);
-  const Duration slowest = WriteFor(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 2 * usual) << "bug 29.121", "bug 29.121");
+  EXPECT_LT(WriteFor(5s), 2 * usual);
 }
 
 // It is replaced, since it would be aside for good.

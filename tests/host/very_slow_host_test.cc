@@ -38,7 +38,7 @@ struct Story {
   }
 
   // Up to 600 KiB a second.
-  void WriteHard() {
+  void WriteHard(std::size_t bytes = 10 * kKiB) {
     for (std::size_t each = 0; each < 4; ++each) {
       Options options = cluster.OptionsOf(each);
       options.memory_bytes = kGiB;
@@ -47,7 +47,7 @@ struct Story {
     }
     ASSERT_TRUE(cluster.Settle());
     world.RunFor(3s);
-    for (int writer = 0; writer < 6; ++writer) writers.Spawn(KeepWriting(10 * kKiB, 100ms));
+    for (int writer = 0; writer < 6; ++writer) writers.Spawn(KeepWriting(bytes, 100ms));
   }
 
   void WriteLightly(Duration pause = 20ms) {
@@ -150,19 +150,28 @@ TEST_P(VerySlowHost, WhoseLinkNarrowedWhileItWasIdle) {
   ExpectWritesGoOnWithoutIt(7s, "network");
 }
 
-TEST(NarrowedIdleLink, ItsPrimaryStepsAsideAtEverySeed) {
-  bool stepped_aside = true;
-  for (std::uint64_t seed = 2; stepped_aside && seed <= 2000; seed += 2) {
+// The first at which a primary whose link narrowed while it was idle stays, with writes of this
+// size.
+std::optional<std::uint64_t> SeedAtWhichItStays(std::size_t bytes) {
+  for (std::uint64_t seed = 2; seed <= 400; seed += 2) {
     Story story(seed);
-    story.network.narrow_bytes_per_s = 120 * kKiB;
-    story.WriteHard();
-    stepped_aside = false;
-    for (Duration waited{}; !stepped_aside && waited < 30s; waited += 100ms) {
+    story.network.narrow_bytes_per_s = 12.0 * static_cast<double>(bytes);
+    story.WriteHard(bytes);
+    for (Duration waited{}; story.cluster.Report(0).slowness.empty(); waited += 100ms) {
+      if (waited >= 30s) return seed;
       story.world.RunFor(100ms);
-      stepped_aside = !story.cluster.Report(0).slowness.empty();
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(stepped_aside) << "bug 23.103", "bug 23.103");
+  return std::nullopt;
+}
+
+// At about one seed in a hundred, most of the queue is in the forwarder's link.
+TEST(NarrowedIdleLink, ItsPrimaryStepsAsideAtEverySeed) {
+  EXPECT_EQ(SeedAtWhichItStays(10 * kKiB), std::nullopt);
+}
+
+TEST(NarrowedIdleLink, ItShouldAlsoIfTheLinkIsSoNarrowThatNoTripIsQuick) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(SeedAtWhichItStays(kKiB)) << "bug 32.60", "bug 32.60");
 }
 
 TEST_P(VerySlowHost, StaysIfEveryLinkIsAsNarrow) {

@@ -8,7 +8,6 @@ import os
 import random
 import shutil
 import signal
-import statistics
 import subprocess
 import time
 import urllib.request
@@ -22,17 +21,6 @@ from rig import CREATE, RENAME, Rig, WRITE, given, said, within
 from store import Store, caught_up, row
 
 now = time.monotonic
-
-
-SLOW_SYNC = (
-    "\n/* A sync takes 0.2 s more in a host for whose settings there is a file SETTINGS.slow."
-    " */\n#define _GNU_SOURCE\n#include <stdio.h>\n#include <string.h>\n#include"
-    " <sys/syscall.h>\n#include <unistd.h>\nstatic char flag[4096];\n__attribute__((constructor))"
-    " static void init(int count, char **words) {\n  for (int i = 3; i < count; i++) if"
-    ' (strstr(words[i], "config/host-")) snprintf(flag, sizeof flag, "%s.slow", words[i]);\n}\nint'
-    " fdatasync(int fd) {\n  if (*flag && !access(flag, F_OK)) usleep(200000);\n  return"
-    " syscall(SYS_fdatasync, fd);\n}\n"
-)
 
 
 SMALL = dict(workers=1, interval="7d", memory="128MiB", cache="64MiB")
@@ -131,51 +119,6 @@ def attempt():
 
         left = [one for one in parallel(stuck, pool) if one]
         assert not left, f"{len(left)} of 5 connections are open 25 s later: {left[:1]}"
-
-
-@open_bug("30.65", every_time=False)
-def test_a_disk_that_slows_before_its_hosts_first_writes_holds_up_writers_for_good():
-    """Hosts have served only reads for the 20 s since they started. A follower's disk then
-    becomes slow, and a tenant begins to write. Writes stop waiting for a host that becomes much
-    slower than its peers within about 5 s (docs/promises.md, "Service"). They take 0.2 s for as
-    long as it is watched. With CONTROL=1 the tenant writes in those 20 s too.
-
-    Cause: that of 29.121, which is listed only for the 3 s after a start. Gauge takes the first
-    3 s of commits for the usual, whenever they come, and a host times its disk only by tenants'
-    commits."""
-    c = Rig(hosts=3, interval="7d")
-    subprocess.run(
-        ["gcc", "-w", "-shared", "-fPIC", "-xc", "-", "-o", (library := (c.scratch + "/slow.so"))],
-        input=SLOW_SYNC,
-        text=True,
-        check=True,
-    )
-    c.env = {"LD_PRELOAD": library}
-    with c:
-        c.create("app")
-        shown = c.settled("app")
-        follower = next((host for host in shown["in_sync"] if host != shown["primary"]))
-        with c.connect("app", shown["primary"]) as client:
-
-            def usual_time(seconds, *command):
-                times, end = ([], now() + seconds)
-                while (sent := now()) < end:
-                    client.call(*command)
-                    times.append(now() - sent)
-                    time.sleep(0.02)
-                return statistics.median(times)
-
-            given(
-                usual_time(20, *(("SET", "k", 1) if CONTROL else ("GET", "k"))) < 0.02,
-                "the machine is too busy",
-            )
-            open(f"{c.dir}/config/{follower}.toml.slow", "w").close()
-            given(usual_time(1, "SET", "k", 1) > 0.15, "the disk is not slow")
-            usual_time(14, "SET", "k", 1)
-            taken = usual_time(3, "SET", "k", 1)
-            assert (
-                taken < 0.1
-            ), f"15 s after the disk became slow, a write still takes {taken:.2f} s"
 
 
 @open_bug("30.129")

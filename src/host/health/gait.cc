@@ -16,7 +16,7 @@ namespace {
 // At random, so that a processor that is taken away at a fixed period can't hide between samples.
 constexpr Duration kLeastPause = 50ms;
 constexpr Duration kMostPause = 150ms;
-constexpr Duration kIdlePause = 1s;
+constexpr Duration kIdlePause = 400ms;
 constexpr Duration kTryDiskGap = 400ms;
 constexpr Duration kDiskDoubtedFor = 10s;
 constexpr Duration kAskPause = 50ms;
@@ -28,6 +28,7 @@ constexpr Duration kDoubtfulAskPause = 15ms;
 constexpr Duration kUnevenAskPause = 150ms;
 constexpr Duration kWantedFor = 3s;
 constexpr std::size_t kMostPeers = 4;
+constexpr int kTripsToRise = 10min / kAskPause;
 
 constexpr int kTimesItsPeers = 4;
 // Peers that slow down at the same moment have said so by then.
@@ -63,6 +64,28 @@ io::Stream::Packets BothWays(io::Stream::Packets out, io::Stream::Packets in) {
 Duration LastCommitTime(const Gauge& commits, Uptime now, Duration lateness) {
   return Beyond(commits.Level(now).value_or(commits.recent()), kTurnsWaited * lateness);
 }
+
+// A host's past is no excuse for what its peers do much faster now: it may have been slow since
+// before it was first timed. `figure` gives at least what the same thing takes on a peer.
+template <class Peers, class Figure>
+Duration Ordinary(const Gauge& own, const Peers& peers, Figure figure) {
+  std::vector<Duration> theirs;
+  for (const auto& [name, peer] : peers) {
+    if (peer.said) theirs.push_back(figure(*peer.said));
+  }
+  if (theirs.size() < 2) return own.usual();
+  std::ranges::sort(theirs);
+  return std::min(own.usual(), 2 * theirs[theirs.size() / 2]);
+}
+
+Duration ExcessOver(Duration ordinary, const Gauge& gauge, Uptime now) {
+  return gauge.Excess(now) ? Beyond(gauge.Level(now).value_or(0us), ordinary) : 0us;
+}
+
+Duration CommitTimeOf(const AskDrag::Reply& peer) {
+  return (kTimesItsPeers * peer.drag) + (kTurnsWaited * peer.lateness);
+}
+Duration LapOf(const AskDrag::Reply& peer) { return peer.worst_lateness; }
 
 }  // namespace
 
@@ -160,13 +183,14 @@ void Gait::SampleDisk(const replication::Context& folder) {
                                          std::exchange(disk.logged_bytes, folder.logged_bytes));
   const Duration sample = Beyond(taken, TimeToCarry(bytes)) / syncs;
   disk.commits.AddSerial(now, sample, !slow());
-  const bool doubtful = sample >= disk.commits.usual() + kLeastDrag + (kTurnsWaited * Lateness());
+  const Duration ordinary = Ordinary(disk.commits, peers_, CommitTimeOf);
+  const bool doubtful = sample >= ordinary + kLeastDrag + (kTurnsWaited * Lateness());
   disk.doubted_until = doubtful ? now + kDiskDoubtedFor : now;
 }
 
 // With few commits or none to time, it can be called neither slow nor well without being tried.
 bool Gait::InDoubt(const Disk& disk) const {
-  const Duration limit = disk.commits.usual() + kLeastDrag;
+  const Duration limit = Ordinary(disk.commits, peers_, CommitTimeOf) + kLeastDrag;
   if (slow()) return disk.commits.worst() >= limit;
   return peers_.size() >= 2 && context_.runtime.Now() < disk.doubted_until &&
          disk.commits.recent() >= limit;
@@ -229,7 +253,7 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
   while (Measuring()) {
     const std::shared_ptr<replication::Link> link = context_.links.To(name);
     const std::uint64_t carried_before = link->carried_bytes();
-    const bool doubtful = peer.round_trip.recent() >= peer.round_trip.usual() + kLeastDrag ||
+    const bool doubtful = peer.round_trip.recent() >= peer.ordinary_trip() + kLeastDrag ||
                           SeveralLinksLose(&LossGauge::some);
     const Duration pause = doubtful ? kDoubtfulAskPause : kAskPause;
     co_await io::Sleep(runtime, aside_->bar() > kLeastDrag ? kUnevenAskPause : pause);
@@ -245,20 +269,24 @@ Task<> Gait::Ask(NodeName name, Peer& peer) {
     }
     peer.said = *reply;
     peer.heard = runtime.Now();
+    const Duration trip = peer.heard - asked;
+    const Duration quickest = peer.quickest.value_or(trip);
+    peer.quickest =
+        std::min(trip, slow() ? quickest : quickest + ((trip - quickest) / kTripsToRise));
     for (const replication::Context& folder : replicas_.contexts())
-      folder.files.errands().pace().OnWait(files::Wait::kRoundTrip, peer.heard - asked);
+      folder.files.errands().pace().OnWait(files::Wait::kRoundTrip, trip);
     if (link->carried_bytes() < carried_before) continue;  // It has been dialled anew.
     const Duration queued =
         TimeToCarry(static_cast<double>(link->carried_bytes() - carried_before));
     if (link->channel() != nullptr)
       peer.losses.Add(runtime.Now(), BothWays(link->channel()->packets(), reply->packets));
-    NoteTrip(peer, Beyond(runtime.Now() - asked, queued));
+    NoteTrip(peer, Beyond(trip, queued));
   }
 }
 
 void Gait::NoteTrip(Peer& peer, Duration trip) {
   const auto excess = [](const Peer& of, Duration taken) {
-    return Beyond(taken, of.round_trip.usual());
+    return Beyond(taken, of.ordinary_trip());
   };
   Duration elsewhere{};
   for (const auto& [name, other] : peers_) {
@@ -295,8 +323,8 @@ Duration Gait::Lateness() const {
 bool Gait::Strained() const { return lateness_.recent() >= aside_->bar() / 2; }
 
 Duration Gait::DragOf(const Disk& disk) const {
-  const Duration excess = disk.commits.Excess(context_.runtime.Now()).value_or(0us);
-  return Beyond(excess, kTurnsWaited * Lateness());
+  const Duration ordinary = Ordinary(disk.commits, peers_, CommitTimeOf);
+  return ExcessOver(ordinary + (kTurnsWaited * Lateness()), disk.commits, context_.runtime.Now());
 }
 
 Gait::Drag Gait::OwnDrag() const {
@@ -304,16 +332,16 @@ Gait::Drag Gait::OwnDrag() const {
   const Disk& slowest =
       *std::ranges::max_element(disks_, {}, [this](const Disk& disk) { return DragOf(disk); });
   Drag drag{.disk = DragOf(slowest),
-            .processor = processor_.Excess(now).value_or(0us),
+            .processor = ExcessOver(Ordinary(processor_, peers_, LapOf), processor_, now),
             .network = backlogs_.drag(),
-            .usual = slowest.commits.usual()};
+            .usual = Ordinary(slowest.commits, peers_, CommitTimeOf)};
   // One slow link may be the peer's fault. What all of them have in common is this host's.
   std::vector<std::pair<Duration, Duration>> links;
   for (const auto& [name, peer] : peers_) {
-    const std::optional<Duration> excess = peer.round_trip.Excess(now);
-    if (!excess || !peer.said) continue;
-    links.emplace_back(Beyond(*excess, kTurnsWaited * (Lateness() + peer.said->lateness)),
-                       peer.round_trip.usual());
+    if (!peer.round_trip.Excess(now) || !peer.said) continue;
+    const Duration turns = kTurnsWaited * (Lateness() + peer.said->lateness);
+    links.emplace_back(ExcessOver(peer.ordinary_trip() + turns, peer.round_trip, now),
+                       peer.ordinary_trip());
   }
   if (links.size() < 2) return drag;
   const auto [excess, usual] = std::ranges::min(links);
@@ -342,7 +370,7 @@ bool Gait::NetworkInDoubt() const {
   const auto heard = [](const auto& peer) { return peer.second.said.has_value(); };
   const auto quick = [](const auto& peer) {
     const Gauge& trip = peer.second.round_trip;
-    return peer.second.said && trip.recent() < trip.usual() + kLeastDrag;
+    return peer.second.said && trip.recent() < peer.second.ordinary_trip() + kLeastDrag;
   };
   const auto awaits_snapshot = [](const auto& entry) {
     return entry.second->following() != nullptr && !entry.second->following()->matched();

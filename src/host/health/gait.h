@@ -2,14 +2,17 @@
 // aside: see aside.h.
 //
 // Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
-// and its network add to that, beyond what they usually do. It counts as slow only while most of
-// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody.
+// and its network add to that, beyond what is ordinary: what they usually do, or twice what its
+// peers' disks and processors and its own quickest round trips do, if that is less. It counts as
+// slow only while most of the peers that it asks have next to none, so a fleet that is slow all
+// over evicts nobody.
 //
 // What the host's own work explains is no drag, since the work would follow its databases. So the
 // processor is timed on a thread that has no other work. The disk and the network can only be timed
 // on loops, and are excused for how late those loops are, and for the bytes that they carry.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -39,7 +42,14 @@ class Gait {
 
  private:
   struct Peer {
+    // What its distance explains. A queue or losses may have been there since before it was first
+    // timed, but now and then a trip meets neither.
+    [[nodiscard]] Duration ordinary_trip() const {
+      return std::min(round_trip.usual(), 2 * quickest.value_or(0us));
+    }
+
     Gauge round_trip;
+    std::optional<Duration> quickest;    // It falls at once, and takes minutes to rise.
     std::optional<AskDrag::Reply> said;  // Absent if it has not answered lately.
     Uptime heard{};
     std::optional<Uptime> stalled_last;  // For long.

@@ -40,6 +40,7 @@ void Gauge::BeginSpell(Uptime now, bool learn) {
     spells_.pop_front();
   }
   spells_.push_back({now});
+  if (!usual_ && spells_.size() == kSpells) usual_ = Median();
 }
 
 Duration Gauge::WorstOf(std::size_t spells) const {
