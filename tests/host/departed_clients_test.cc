@@ -170,6 +170,7 @@ TEST_F(DepartedClients, APrimaryThatLackedItsFollowersPopsNothingForThem) {
       for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Pause();
       world_.RunFor(5s);
     });
+    world_.RunFor(50ms);  // A close that is still on its way can't be known.
     for (const std::size_t follower : {1, 2}) cluster_.machine(follower).runtime().Resume();
     world_.RunFor(5s);
     EXPECT_EQ(cluster_.Do(0, {"LLEN", "jobs"}), "2") << host;
