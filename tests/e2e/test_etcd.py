@@ -8,6 +8,7 @@ import socket
 import ssl
 import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -319,6 +320,20 @@ def test_members_keep_their_ids_through_restarts_even_when_etcd_is_full(cluster)
     ask_member(cluster, "etcd-0", "maintenance/alarm", NO_SPACE)
     for stopped in (*MEMBERS, "etcd"):
         cluster.restart(stopped)
+    assert [id_of(cluster, member) for member in MEMBERS] == ids
+
+
+def test_members_take_snapshots_often_and_keep_their_ids_through_a_power_loss(cluster):
+    """A start then finds the list of members in a snapshot, and no longer in the log."""
+    ids = [id_of(cluster, member) for member in MEMBERS]
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda _: ask_member(cluster, "etcd-0", "kv/put", b'{"key": "eA=="}'),
+                         range(1100)))
+    for member in MEMBERS:
+        folder = Path(cluster.node(member)["dir"])
+        wait_until(lambda: list(folder.glob("member/snap/*.snap")))
+    cluster.kill(*MEMBERS)
+    cluster.restart()
     assert [id_of(cluster, member) for member in MEMBERS] == ids
 
 

@@ -60,9 +60,11 @@ std::vector<std::string> Command(const fs::path& program, const std::string& new
   }
   set(new_flag + "peer-skip-client-san-verification", true);
 
-  set("auto-compaction-retention", "5m");  // Longer than a watch is away, unless its node is.
+  // A start indexes every version that is kept. This is still far longer than a watch is away,
+  // unless its node is: a quiet one is told of the revision every few seconds.
+  set("auto-compaction-retention", "1m");
   set("quota-backend-bytes", os::kEtcdQuotaBytes);
-  set("snapshot-count", 10'000);  // Entries are batches, and it keeps this many in memory.
+  set("snapshot-count", 1'000);  // A start reads the entries since the last, which are batches.
   set(new_flag + "watch-progress-notify-interval",
       fmt::format("{}s", os::kWatchProgressInterval.count()));
   set("pre-vote", true);
