@@ -258,6 +258,19 @@ Task<Result<>> Replica::Stand(Votes votes) {
       catalog::Overrule(next, context_.runtime.WallTime());
     excused_epoch_ = next.config.epoch;
   }
+  // Appointing itself saves the read that would vet it. That fails if the catalog shows any other
+  // start, even an earlier one, and the read then tells which it is.
+  if (const std::optional<catalog::Start>& start = context_.incarnation.own()) {
+    catalog::Database appointed = next;
+    std::vector<io::Consensus::Item> latest{catalog::Appoint(appointed.config, *start)};
+    NEAP_CO_LET(catalog::Database outcome,
+                co_await context_.Swap(current, std::move(appointed), std::move(latest)));
+    if (outcome != current) {
+      Learn(std::move(outcome));
+      co_return {};
+    }
+    Rare<"replication: a candidate could not appoint itself">();
+  }
   NEAP_CO_LET(catalog::Database outcome, co_await context_.Swap(current, std::move(next)));
   Learn(std::move(outcome));
   co_return {};

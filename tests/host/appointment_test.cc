@@ -1,6 +1,7 @@
 // The catalog fails, or is slow, in the middle of a handover.
 #include <gmock/gmock.h>
 
+#include "catalog/layout.h"
 #include "tests/host/cluster.h"
 
 namespace neap::host {
@@ -61,6 +62,30 @@ TEST_P(MidHandover, AStartThatIsNoLongerTheLatestIsNotAppointed) {
   ASSERT_TRUE(world.Run(catalog.ReplaceStart("host-1", earlier, later)));
   world.RunFor(1s);
   EXPECT_EQ(cluster.Record().config.epoch, 1);
+}
+
+// The candidate can then appoint no start of its own.
+TEST_P(MidHandover, ACatalogThatShowsNoStartOfACandidateDoesNotStopAnElection) {
+  for (const char* host : {"host-1", "host-2"}) {
+    const std::string key = std::string(catalog::layout::kStarts) + host;
+    ASSERT_TRUE(world.consensus().Swap({key, world.consensus().Get(key)}, {{key, {}}}).applied);
+  }
+  cluster.machine(0).LosePower();
+  world.RunFor(3s);
+  EXPECT_EQ(cluster.Do(2, {"INCR", "n"}), "1");
+}
+
+TEST_P(MidHandover, ACandidateThatIsNoLongerTheLatestStartDoesNotLead) {
+  catalog::Catalog catalog(cluster.worker().runtime(), cluster.worker().consensus());
+  world.RunFor(10s);
+  const catalog::Start earlier = world.Run(catalog.LatestStart("host-1")).value().value();
+  catalog::Start later = earlier;
+  ++later.number;
+  ASSERT_TRUE(world.Run(catalog.ReplaceStart("host-1", earlier, later)));
+  cluster.machine(0).LosePower();
+  ASSERT_TRUE(world.RunUntil([this] { return !cluster.exit(1).empty(); }));
+  EXPECT_EQ(cluster.Record().config.primary, "host-1");
+  EXPECT_NE(cluster.Record().config.appointed.value().epoch, cluster.Record().config.epoch);
 }
 
 TEST_P(MidHandover, ASlowCatalogOnlyDelaysIt) {
