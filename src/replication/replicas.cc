@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "catalog/doubts.h"
 #include "catalog/layout.h"
 #include "catalog/splits.h"
 #include "files/headroom.h"
@@ -337,14 +338,16 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
     if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
     co_return rpc::Done{};
   });
-  handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
-    Session* const session = sessions_.Find(channel);
-    if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
-    // This host may have been away, and another have had its name and address meanwhile.
-    context_.incarnation.Doubt();
-    NEAP_CO_LET(const auto replica, Require(attach.record.id));
-    co_return replica->OnAttach(*session, std::move(attach));
-  });
+  const auto doubts = std::make_shared<catalog::Doubts>(context_.runtime, context_.incarnation);
+  handlers.On<Attach>(
+      [this, doubts](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
+        Session* const session = sessions_.Find(channel);
+        if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
+        // This host may have been away, and another have had its name and address meanwhile.
+        doubts->Raise();
+        NEAP_CO_LET(const auto replica, Require(attach.record.id));
+        co_return replica->OnAttach(*session, std::move(attach));
+      });
   handlers.On<Restore>([this](rpc::Channel&, Restore restore) -> Task<Result<rpc::Done>> {
     NEAP_CO_LET(const auto replica, Require(restore.record.id));
     NEAP_CO_TRY(replica->OnRestore(std::move(restore)));

@@ -111,6 +111,24 @@ TEST_F(ManyDatabasesTest, ARestartElectsEachOnceThoughEtcdIsSlow) {
   EXPECT_EQ(elections, kDatabases);
 }
 
+TEST_F(ManyDatabasesTest, ARestartAsksEtcdLittleButToElectEach) {
+  StandFor(kDatabases);
+  world.consensus().SetSwapCost(20ms);  // So that no two elections share a read.
+  const auto count_calls = [this] {
+    std::uint64_t calls = 0;
+    for (std::size_t host = 0; host < 3; ++host) calls += cluster.machine(host).consensus().calls();
+    return calls;
+  };
+  for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
+  const std::uint64_t before = count_calls();
+  for (std::size_t host = 0; host < 3; ++host) cluster.Start(host);
+  world.RunFor(5s);
+  const std::uint64_t calls = count_calls() - before;
+  RecordProperty("calls", std::to_string(calls));
+  EXPECT_LT(calls, kDatabases + 3 * 25);
+  EXPECT_LT(UntilAllTakeAWrite(), 1s);
+}
+
 TEST_F(ManyDatabasesTest, ButAClientDoesNotWaitForAHostThatHasLostEtcd) {
   StandFor(kDatabases);
   for (std::size_t host = 0; host < 3; ++host) cluster.machine(host).LosePower();
