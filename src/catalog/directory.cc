@@ -13,9 +13,13 @@ Task<Result<io::Consensus::Listing>> ListSome(io::Consensus& consensus,
                                               std::vector<std::string> keys) {
   NEAP_CO_LET(auto listing, co_await consensus.List(layout::kEdition));
   listing.items.resize(1);
-  for (std::string& key : keys) {
-    NEAP_CO_LET(auto value, co_await consensus.Get(key));
-    listing.items.push_back({std::move(key), std::move(value)});
+  std::vector<Task<Result<io::Consensus::Value>>> reads;  // They reach etcd as one call.
+  reads.reserve(keys.size());
+  for (const std::string& key : keys) reads.push_back(consensus.Get(key));
+  auto values = co_await WhenAll(std::move(reads));
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    NEAP_CO_LET(auto value, std::move(values[i]));
+    listing.items.push_back({std::move(keys[i]), std::move(value)});
   }
   co_return listing;
 }
