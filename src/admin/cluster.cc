@@ -9,6 +9,7 @@
 #include "catalog/partitions.h"
 #include "catalog/replacing.h"
 #include "control/lookout.h"
+#include "rpc/dial_pacing.h"
 
 namespace neap::admin {
 namespace {
@@ -22,10 +23,6 @@ constexpr Duration kLongestPause = 500ms;
 constexpr Duration kSuspicion = 200ms;
 // A lookout that has not answered by then may have been lost too, so the next is asked as well.
 constexpr Duration kNextLookout = 50ms;
-// A turn of the loop takes a step of some handshake if any is waiting, and one has fewer steps than
-// this. So they end as fast as they begin, however slow this machine is. An idle turn costs
-// nothing.
-constexpr int kTurnsPerDial = 4;
 
 Task<Result<>> Read(catalog::Catalog& catalog, catalog::Directory& directory) {
   // First, since the directory keeps its troubles to itself, and stays ready after etcd has gone.
@@ -144,10 +141,7 @@ Task<> Cluster::Stuck(Uptime news, Duration least) {
 }
 
 Task<> Cluster::AwaitTurnToDial(rpc::Peer peer) {
-  if (dialer_.IsOpen(peer)) co_return;
-  const Semaphore::Permit turn = co_await dialling_.Acquire();
-  for (int turns = 0; turns < kTurnsPerDial && !dialer_.IsOpen(peer); ++turns)
-    co_await io::Yield(runtime_);
+  return rpc::AwaitTurnToDial(runtime_, dialer_, dialling_, std::move(peer));
 }
 
 Task<> Cluster::KnownSilent(rpc::Peer peer) {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admin/catalog_loss.h"
+#include "admin/deputies.h"
 #include "admin/missed_orders.h"
 #include "admin/new_children.h"
 #include "admin/partitions.h"
@@ -26,16 +27,16 @@ using Views = std::map<DbId, DatabaseView>;
 constexpr std::size_t kHostsAtOnce = 32;
 
 template <class Message, class NodeView, class Reply>
-Task<Result<>> AskEach(Cluster& cluster, Role role, std::vector<NodeView>& views,
-                       Reply NodeView::* reply) {
+Task<Result<>> AskEach(Cluster& cluster, Deputies& deputies, Role role,
+                       std::vector<NodeView>& views, Reply NodeView::* reply) {
   for (const NodeName& name : cluster.Names(role)) {
     const catalog::Node& node = cluster.nodes().at(name);
     if (role == Role::kHost || !node.draining) views.push_back({node});
   }
-  return ForEach(views.size(), kCallsAtOnce, [&, reply](std::size_t i) -> Task<Result<>> {
+  return ForEach(views.size(), deputies.AtOnce(), [&, reply](std::size_t i) -> Task<Result<>> {
     NodeView& view = views[i];
     view.exchange.asked = cluster.runtime().WallTime();
-    view.*reply = co_await cluster.Call(view.node.name, Message{});
+    view.*reply = co_await deputies.Call(view.node.name, Message{});
     view.exchange.answered = cluster.runtime().WallTime();
     co_return {};
   });
@@ -47,16 +48,16 @@ Task<Result<>> AskCatalogMembers(Cluster& cluster, Survey& survey) {
 }
 
 // Adds a host's replicas to the views, and its records where the catalog has none.
-Task<Result<>> AskForReplicas(Cluster& cluster, HostView& host, Views& views) {
+Task<Result<>> AskForReplicas(Cluster& cluster, Deputies& deputies, HostView& host, Views& views) {
   if (!host.report) co_return {};
   const NodeName& name = host.node.name;
-  auto reports = co_await cluster.Call(name, host::DescribeReplicas{}, cluster.bulk_limit());
+  auto reports = co_await deputies.Call(name, host::DescribeReplicas{}, cluster.bulk_limit());
   const auto unknown = [&](const host::ReplicaReport& report) {
     return !views[report.id].in_catalog;
   };
   if (reports && std::ranges::any_of(*reports, unknown)) {
-    reports = co_await cluster.Call(name, host::DescribeReplicas{.with_records = true},
-                                    cluster.bulk_limit());
+    reports = co_await deputies.Call(name, host::DescribeReplicas{.with_records = true},
+                                     cluster.bulk_limit());
   }
   if (!reports) {
     host.report = Failure(reports.error());
@@ -159,12 +160,15 @@ void File(Survey& survey, DatabaseView view) {
   }
 }
 
-Task<> AskForDatabases(Cluster& cluster, Survey& survey) {
-  Views views;
-  if (survey.catalog) survey.catalog = co_await ReadCatalog(cluster, survey, views);
+// `read` has the catalog's records, if they were read already.
+Task<> AskForDatabases(Cluster& cluster, Deputies& deputies, Survey& survey,
+                       std::optional<Views> read = {}) {
+  if (survey.catalog && !read)
+    survey.catalog = co_await ReadCatalog(cluster, survey, read.emplace());
+  Views views = std::move(read).value_or(Views{});
   survey.taken = cluster.runtime().WallTime();
-  (void)co_await ForEach(survey.hosts.size(), kHostsAtOnce, [&](std::size_t i) {
-    return AskForReplicas(cluster, survey.hosts[i], views);
+  (void)co_await ForEach(survey.hosts.size(), deputies.AtOnce(kHostsAtOnce), [&](std::size_t i) {
+    return AskForReplicas(cluster, deputies, survey.hosts[i], views);
   });
   if (survey.catalog) survey.catalog = co_await ReadNewcomers(cluster, views);
 
@@ -189,6 +193,53 @@ Task<> AskForDatabases(Cluster& cluster, Survey& survey) {
   std::ranges::sort(survey.databases, {}, [](const DatabaseView& view) {
     return std::tie(view.record.name, view.record.created);
   });
+}
+
+// If `read` is given, a catalog that is known to be whole is read into it meanwhile.
+Task<Survey> AskNodes(Cluster& cluster, Deputies& deputies, std::optional<Views>* read = nullptr) {
+  Survey survey{.catalog = co_await cluster.Connect()};
+  bool may_be_lost = false;
+  if (survey.catalog) {
+    survey.catalog = (co_await LearnHostsIfLost(cluster)).map([&](catalog::Wholeness read) {
+      may_be_lost = MayBeLost(read);
+    });
+  }
+  survey.settings = cluster.directory().settings();
+  Recalled recalled;
+  if (may_be_lost || !survey.catalog || !cluster.directory_complete()) {
+    recalled = co_await RecallDirectory(cluster);
+    survey.settings = recalled.settings;
+    survey.forgotten = recalled.forgotten;
+  }
+  survey.catalog_knows_every_node = cluster.directory_complete();
+  survey.taken = cluster.runtime().WallTime();
+  survey.own_certificate_ends = cluster.certificate_ends();
+  for (const auto& [name, node] : cluster.nodes()) {
+    if (node.role == Role::kWorker && node.draining) ++survey.stopped_workers;
+  }
+  deputies.Appoint(cluster.nodes().size());
+  std::vector<Task<Result<>>> asking;
+  if (survey.catalog) asking.push_back(AskCatalogMembers(cluster, survey));
+  if (read != nullptr && survey.catalog && !may_be_lost && deputies.any())
+    asking.push_back(ReadCatalog(cluster, survey, read->emplace()));
+  asking.push_back(
+      AskEach<host::DescribeHost>(cluster, deputies, Role::kHost, survey.hosts, &HostView::report));
+  asking.push_back(AskEach<pool::GetStats>(cluster, deputies, Role::kWorker, survey.workers,
+                                           &WorkerView::stats));
+  if (const Result<> done = co_await AllSucceed(std::move(asking)); !done) survey.catalog = done;
+  survey.format = cluster.directory().format();
+  for (const HostView& host : survey.hosts) {
+    if (host.report) survey.format = std::max(survey.format, host.report->format);
+  }
+  survey.on_one_machine =
+      catalog::WhollyOnOneMachine(cluster.nodes(), cluster.catalog().consensus(), survey.format);
+  if (may_be_lost) {
+    survey.catalog = (co_await FindLoss(cluster, survey, recalled)).map([&](std::string loss) {
+      survey.loss = std::move(loss);
+    });
+  }
+  survey.settings_known = !recalled.heard.empty() || (survey.catalog && survey.loss.empty());
+  co_return survey;
 }
 
 }  // namespace
@@ -251,51 +302,15 @@ Task<Recalled> RecallDirectory(Cluster& cluster, Ask ask) {
 }
 
 Task<Survey> SurveyNodes(Cluster& cluster) {
-  Survey survey{.catalog = co_await cluster.Connect()};
-  bool may_be_lost = false;
-  if (survey.catalog) {
-    survey.catalog = (co_await LearnHostsIfLost(cluster)).map([&](catalog::Wholeness read) {
-      may_be_lost = MayBeLost(read);
-    });
-  }
-  survey.settings = cluster.directory().settings();
-  Recalled recalled;
-  if (may_be_lost || !survey.catalog || !cluster.directory_complete()) {
-    recalled = co_await RecallDirectory(cluster);
-    survey.settings = recalled.settings;
-    survey.forgotten = recalled.forgotten;
-  }
-  survey.catalog_knows_every_node = cluster.directory_complete();
-  survey.taken = cluster.runtime().WallTime();
-  survey.own_certificate_ends = cluster.certificate_ends();
-  for (const auto& [name, node] : cluster.nodes()) {
-    if (node.role == Role::kWorker && node.draining) ++survey.stopped_workers;
-  }
-  std::vector<Task<Result<>>> asking;
-  if (survey.catalog) asking.push_back(AskCatalogMembers(cluster, survey));
-  asking.push_back(
-      AskEach<host::DescribeHost>(cluster, Role::kHost, survey.hosts, &HostView::report));
-  asking.push_back(
-      AskEach<pool::GetStats>(cluster, Role::kWorker, survey.workers, &WorkerView::stats));
-  (void)co_await AllSucceed(std::move(asking));
-  survey.format = cluster.directory().format();
-  for (const HostView& host : survey.hosts) {
-    if (host.report) survey.format = std::max(survey.format, host.report->format);
-  }
-  survey.on_one_machine =
-      catalog::WhollyOnOneMachine(cluster.nodes(), cluster.catalog().consensus(), survey.format);
-  if (may_be_lost) {
-    survey.catalog = (co_await FindLoss(cluster, survey, recalled)).map([&](std::string loss) {
-      survey.loss = std::move(loss);
-    });
-  }
-  survey.settings_known = !recalled.heard.empty() || (survey.catalog && survey.loss.empty());
-  co_return survey;
+  Deputies deputies(cluster);
+  co_return co_await AskNodes(cluster, deputies);
 }
 
 Task<Survey> SurveyFleet(Cluster& cluster) {
-  Survey survey = co_await SurveyNodes(cluster);
-  co_await AskForDatabases(cluster, survey);
+  Deputies deputies(cluster);
+  std::optional<Views> read;
+  Survey survey = co_await AskNodes(cluster, deputies, &read);
+  co_await AskForDatabases(cluster, deputies, survey, std::move(read));
   if (survey.catalog) survey.catalog = co_await ReadMissedOrders(cluster, survey);
   co_await CheckReach(cluster, survey);
   co_return survey;
@@ -305,7 +320,9 @@ Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier) {
   Survey survey = earlier;
   survey.databases.clear();
   survey.erased.clear();
-  co_await AskForDatabases(cluster, survey);
+  Deputies deputies(cluster);
+  deputies.Appoint(survey.hosts.size());
+  co_await AskForDatabases(cluster, deputies, survey);
   co_return survey;
 }
 

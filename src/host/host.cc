@@ -10,6 +10,7 @@
 #include "base/rare.h"
 #include "base/version.h"
 #include "catalog/old_format.h"
+#include "host/finding/deputy.h"
 #include "host/finding/leaps.h"
 #include "host/old_only_replicas.h"
 #include "host/reports/figures.h"
@@ -148,6 +149,7 @@ void Host::ServePeers() {
         *either, [this] { return wardens_.Usage(); },
         [this] { return wardens_.CheckWorthKeeping(); });
   }
+  ServeAsDeputy(handlers_, runtime_, network_, directory_);
   handlers_.On<DescribeHost>([this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> {
     co_return co_await Report();
   });

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "admin/survey.h"
+#include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -36,6 +37,17 @@ class FleetSize : public testing::Test {
       lost % 2 == 0 ? fleet.machine(host).runtime().Pause() : fleet.machine(host).LosePower();
     }
     return lost;
+  }
+
+  // Hosts and workers.
+  std::size_t CountUp(Cluster& session) {
+    const Survey survey = world.Run(SurveyFleet(session));
+    EXPECT_TRUE(survey.databases.at(0).serving());
+    return std::ranges::count_if(survey.hosts,
+                                 [](const HostView& host) {
+                                   return host.report && host.report->name == host.node.name;
+                                 }) +
+           std::ranges::count_if(survey.workers, [](auto& one) { return one.stats.has_value(); });
   }
 
   host::Host& MakeController(std::size_t host) {
@@ -120,10 +132,36 @@ TEST_F(FleetSize, AHostThatIsSlowOrIsLostOnlyToItsLookoutsStillAnswers) {
 TEST_F(FleetSize, ACommandThatIsSlowToShakeHandsFindsEveryHostUp) {
   desk.network().conditions().handshake_cost = 30ms;
   Time([&](Cluster& session) {
-    const Survey survey = world.Run(SurveyFleet(session));
-    const auto up = [](const HostView& host) { return host.report.has_value(); };
-    EXPECT_EQ(std::ranges::count_if(survey.hosts, up), hosts);
+    const auto reports =
+        world.Run(session.CallAll(session.Names(catalog::Role::kHost), host::DescribeHost{}));
+    EXPECT_EQ(std::ranges::count_if(reports, [](auto& one) { return one.has_value(); }), hosts);
   });
+  EXPECT_EQ(desk.network().dials(), hosts);
+}
+
+TEST_F(FleetSize, ASurveyDialsOnlyAFewHosts) {
+  desk.network().conditions().handshake_cost = 30ms;
+  EXPECT_LT(Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); }), 2s);
+  EXPECT_LE(desk.network().dials() * desk.network().dials(), hosts + 1);
+}
+
+TEST_F(FleetSize, ASurveyTakesNoOldAnswerFromADeputy) {
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
+  const std::size_t lost = LoseAFifth();
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1 - lost); });
+}
+
+TEST_F(FleetSize, NorItsWordThatANodeIsSilent) {
+  for (std::size_t host = 3; host < 25; ++host) fleet.CutOff(host);
+  fleet.machine(30).network().conditions().latency = {400ms, 450ms};
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
+}
+
+TEST_F(FleetSize, ASurveyAsksEachNodeItselfWhileSomeMayRunVersion06) {
+  const std::string key = catalog::layout::kFormat;
+  world.consensus().Swap({key, world.consensus().Get(key)},
+                         {{key, catalog::layout::ToValue(Format::kV6)}});
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
   EXPECT_EQ(desk.network().dials(), hosts + 1);
 }
 
