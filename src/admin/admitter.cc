@@ -7,6 +7,7 @@
 
 #include "admin/catalog_loss.h"
 #include "admin/clocks.h"
+#include "admin/deputies.h"
 #include "admin/partitions.h"
 #include "admin/survey.h"
 #include "admin/waiting.h"
@@ -158,10 +159,13 @@ Task<Result<>> Admitter::ConsultEnough(std::size_t choices) {
   const auto usable = [](const control::FleetMap::Host& host) {
     return host.up && host.open && !host.nearly_full;
   };
+  Deputies deputies(cluster_);
   for (std::size_t asked = 0; asked < hosts.size();) {
     const std::size_t round = std::min(std::max(choices, asked), hosts.size() - asked);
-    NEAP_CO_TRY(co_await ForEach(round, kCallsAtOnce,
-                                 [&](std::size_t i) { return Consult(hosts[asked + i]); }));
+    deputies.Appoint(round);
+    NEAP_CO_TRY(co_await ForEach(round, deputies.AtOnce(), [&](std::size_t i) {
+      return Consult(deputies, hosts[asked + i]);
+    }));
     asked += round;
     const bool enough =
         std::cmp_greater_equal(std::ranges::count_if(map_.hosts(), usable), choices / 2);
@@ -170,8 +174,8 @@ Task<Result<>> Admitter::ConsultEnough(std::size_t choices) {
   co_return {};
 }
 
-Task<Result<>> Admitter::Consult(NodeName host) {
-  const Result<host::LoadReport> report = co_await cluster_.Call(host, host::DescribeLoad{});
+Task<Result<>> Admitter::Consult(Deputies& deputies, NodeName host) {
+  const Result<host::LoadReport> report = co_await deputies.Call(host, host::DescribeLoad{});
   map_.SetUp(host, report.has_value());
   if (!report) co_return {};
   if (answered_.size() < kClocksAskedFirst) answered_.push_back(host);
@@ -231,22 +235,40 @@ Result<> Admitter::CheckNotReserved(const std::string& name) const {
               reserved_.contains(name) ? "have" : "may have", name);
 }
 
-Task<Result<Database>> Admitter::Admit(Database draft) {
-  NEAP_CO_TRY(CheckNotReserved(draft.name));
-  NEAP_CO_TRY(co_await cluster_.Persevere(
-      [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
-  map_.SetNodes(cluster_.directory().nodes());  // Some may have been drained meanwhile.
-  if (partitioned_.contains(draft.name)) co_return Taken(draft.name);
+Result<> Admitter::Place(Database& draft) {
   const auto whole = draft.partition ? std::optional(draft.partition->first) : std::nullopt;
   // An heir has as many as its model, on whichever hosts are best now.
   const std::size_t replicas =
       draft.wanted.empty() ? cluster_.directory().settings().ReplicasOfNew()
                            : std::max<std::size_t>(draft.wanted.size(), catalog::kLeastReplicas);
-  NEAP_CO_LET(const control::HostList hosts,
-              control::PlaceNew(map_, replicas, cluster_.runtime().random(), whole));
-  draft.created = cluster_.runtime().WallTime() + lead_;
+  NEAP_LET(const control::HostList hosts,
+           control::PlaceNew(map_, replicas, cluster_.runtime().random(), whole));
   draft.wanted = map_.Names(hosts);
   map_.Set(draft);
+  return {};
+}
+
+Result<NodeName> Admitter::Plan(Database draft) {
+  NEAP_TRY(Place(draft));
+  return (planned_[draft.id] = std::move(draft.wanted)).front();
+}
+
+Task<Result<Database>> Admitter::Admit(Database draft) {
+  NEAP_CO_TRY(CheckNotReserved(draft.name));
+  NEAP_CO_TRY(co_await cluster_.Persevere(
+      [&] { return CheckNameIsSilent(cluster_, draft.name, dropped_[draft.name]); }));
+  if (partitioned_.contains(draft.name)) co_return Taken(draft.name);
+  const auto open = [this](const NodeName& host) {
+    const catalog::Node* const node = cluster_.directory().Find(host);
+    return node != nullptr && !node->draining;
+  };
+  if (auto plan = planned_.extract(draft.id); plan && std::ranges::all_of(plan.mapped(), open)) {
+    draft.wanted = std::move(plan.mapped());
+  } else {
+    map_.SetNodes(cluster_.directory().nodes());  // Some may have been drained meanwhile.
+    NEAP_CO_TRY(Place(draft));
+  }
+  draft.created = cluster_.runtime().WallTime() + lead_;
   NEAP_CO_LET(auto outcome,
               co_await cluster_.Persevere([&] { return cluster_.catalog().Create(draft); }));
   co_return std::move(outcome.record);

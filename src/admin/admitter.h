@@ -16,6 +16,8 @@ namespace neap::admin {
 // Enough for etcd and the hosts' logs to commit many with each sync.
 inline constexpr std::size_t kCreationsAtOnce = 256;
 
+class Deputies;
+
 class Admitter {
  public:
   explicit Admitter(Cluster& cluster) : cluster_(cluster) {}
@@ -27,6 +29,9 @@ class Admitter {
   [[nodiscard]] const catalog::Database* Existing(const std::string& name) const;
   // Fails if a database that the catalog has lost may have the name.
   [[nodiscard]] Result<> CheckNotReserved(const std::string& name) const;
+  // Chooses the draft's hosts ahead of Admit, and returns its primary. Admit keeps to them, unless
+  // one has been drained or removed since.
+  Result<NodeName> Plan(catalog::Database draft);
   // The draft has its id. Fails likewise, and waits while one that was dropped may still serve
   // under its name. If another command has taken the name since Load, it returns that one's record.
   Task<Result<catalog::Database>> Admit(catalog::Database draft);
@@ -36,7 +41,8 @@ class Admitter {
  private:
   Task<Result<>> LookUp(const std::string& name);
   Task<Result<>> ConsultEnough(std::size_t choices);
-  Task<Result<>> Consult(NodeName host);
+  Task<Result<>> Consult(Deputies& deputies, NodeName host);
+  Result<> Place(catalog::Database& draft);
   Task<Result<bool>> CatalogLacks(DbId id);
   Task<Result<>> CheckCatalogNotLost();
   Task<Result<>> ListDroppedIfRebuilt();
@@ -44,6 +50,7 @@ class Admitter {
   Cluster& cluster_;
   control::FleetMap map_;
   std::map<std::string, catalog::Database> existing_;
+  std::map<DbId, std::vector<NodeName>> planned_;
   std::set<std::string> reserved_;
   std::set<std::string> partitioned_;  // After a rebuild: the names that live partitions go by.
   std::multimap<std::string, DbId> strays_;

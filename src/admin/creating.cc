@@ -1,6 +1,8 @@
 #include "admin/creating.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -10,6 +12,7 @@
 #include "admin/exporting.h"
 #include "admin/inheritance.h"
 #include "admin/office_hours.h"
+#include "admin/serving_together.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "catalog/inherited_ttls.h"
@@ -19,6 +22,11 @@ namespace neap::admin {
 namespace {
 
 using catalog::Database;
+
+// Few enough that a small cluster's hosts all have work at once.
+constexpr std::size_t kLedInOneWave = 32;
+// So many cost about as many dials as a few deputies would.
+constexpr std::size_t kAwaitedSingly = 32;
 
 Result<> CheckNames(std::string_view what, const std::vector<std::string>& names) {
   if (names.empty()) return Fail(ErrorKind::kInvalid, "name at least one {}", what);
@@ -121,10 +129,12 @@ class Creation {
       }
       if (existing == nullptr) NEAP_CO_TRY(admitter_.CheckNotReserved(name));
     }
-    NEAP_CO_TRY(co_await ForEach(request_.names.size(), kCreationsAtOnce,
-                                 [&](std::size_t i) { return Add(request_.names[i]); }));
-    NEAP_CO_TRY(co_await ForEach(created_.size(), kCreationsAtOnce,
-                                 [&](std::size_t i) { return Await(created_[i]); }));
+    NEAP_CO_LET(const std::vector<Turn> turns, co_await Plan());
+    NEAP_CO_TRY(co_await ForEach(turns.size(), kCreationsAtOnce,
+                                 [&](std::size_t i) { return Add(*turns[i].name, turns[i].id); }));
+    const std::vector<Created*> rest = co_await AwaitMost();
+    NEAP_CO_TRY(co_await ForEach(rest.size(), kCreationsAtOnce,
+                                 [&](std::size_t i) { return Await(*rest[i]); }));
     const auto stale = std::ranges::find_if(created_, &Created::existed);
     if (stale == created_.end() || request_.if_not_exists) co_return {};
     if (!stale->resumed) {
@@ -140,6 +150,13 @@ class Creation {
   }
 
  private:
+  struct Turn {
+    const std::string* name = nullptr;
+    DbId id{};
+    std::size_t wave = 0;
+    NodeName primary;
+  };
+
   Task<Result<>> Prepare() {
     NEAP_CO_TRY(CheckRequest(request_));
     model_.settings = cluster_.directory().settings().defaults;
@@ -183,7 +200,24 @@ class Creation {
     return chosen_ ? *chosen_ : MakePassword({}, cluster_.runtime().random());
   }
 
-  Task<Result<>> Add(const std::string& name) {
+  // Those of one primary are added together, so that it leads them all with a few calls to etcd.
+  Task<Result<std::vector<Turn>>> Plan() {
+    std::vector<Turn> turns;
+    std::map<NodeName, std::size_t> led;
+    for (const std::string& name : request_.names) {
+      Turn& turn = turns.emplace_back(&name, DbId{cluster_.runtime().random().Next()});
+      if (request_.names.size() <= kCreationsAtOnce || admitter_.Existing(name) != nullptr)
+        continue;
+      NEAP_CO_LET(turn.primary, admitter_.Plan({.id = turn.id}));
+      turn.wave = led[turn.primary]++ / kLedInOneWave;
+      if (turns.size() % kCreationsAtOnce == 0) co_await io::Yield(cluster_.runtime());
+    }
+    std::ranges::sort(
+        turns, {}, [](const Turn& turn) { return std::tie(turn.wave, turn.primary, turn.name); });
+    co_return turns;
+  }
+
+  Task<Result<>> Add(const std::string& name, DbId id) {
     Database draft = Draft(name);
     const Database* existing = admitter_.Existing(name);
     if (existing != nullptr && !IsUnfinished(*existing, draft)) {
@@ -195,7 +229,7 @@ class Creation {
       co_return {};
     }
     NEAP_CO_LET(Password password, NextPassword());
-    draft.id = DbId{cluster_.runtime().random().Next()};
+    draft.id = id;
     draft.passwords = {password.hash};
     NEAP_CO_LET(Database record, co_await Admit(cluster_, admitter_, draft));
     if (record.id != draft.id) {
@@ -231,6 +265,31 @@ class Creation {
     co_return {};
   }
 
+  // Returns those that have yet to be awaited by themselves.
+  Task<std::vector<Created*>> AwaitMost() {
+    std::vector<Created*> rest;
+    std::map<DbId, Created*> plain;
+    for (Created& one : created_) {
+      if (created_.size() > kAwaitedSingly && !one.record.origin && !one.record.partitioning) {
+        plain[one.record.id] = &one;
+      } else {
+        rest.push_back(&one);
+      }
+    }
+    const auto ids = plain | std::views::keys;
+    co_await AwaitServingTogether(cluster_, {ids.begin(), ids.end()}, [&](Database record) {
+      const DbId id = record.id;
+      plain.extract(id).mapped()->record = std::move(record);
+      NoteServing();
+    });
+    std::ranges::copy(plain | std::views::values, std::back_inserter(rest));
+    co_return rest;
+  }
+
+  void NoteServing() {
+    cluster_.Report(fmt::format("{} of {} serve", ++serving_, created_.size()));
+  }
+
   Task<Result<>> Await(Created& one) {
     if (!one.existed && one.record.origin && one.record.origin == model_.origin) {
       // The run that was cut off may never have told anyone the password that it generated.
@@ -250,7 +309,7 @@ class Creation {
     } else {
       NEAP_CO_LET(one.record, co_await AwaitServing(cluster_, one.record.id));
     }
-    cluster_.Report(fmt::format("{} of {} serve", ++serving_, created_.size()));
+    NoteServing();
     co_return {};
   }
 

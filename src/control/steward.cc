@@ -23,6 +23,9 @@ constexpr Duration kShortestUsagePause = 5s;
 constexpr Duration kBalanceEvery = 10min;
 // A rebuild that has put nothing back for this long has ended.
 constexpr Duration kRebuildPause = 10s;
+// Thousands are created one primary after another, so the fleet looks uneven until the last. A
+// trickle of creations holds nothing up.
+constexpr Duration kPausePerCreation = 20ms;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
@@ -78,9 +81,11 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
   if (record == nullptr) {
     map_.Erase(id);
   } else {
-    if (listed_ && !record->dropped && record->version > catalog::kLeap &&
-        !map_.databases().contains(id))
-      rebuilt_by_ = runtime_.Now() + kRebuildPause;
+    if (listed_ && !record->dropped && !map_.databases().contains(id)) {
+      const Uptime now = runtime_.Now();
+      const Duration pause = record->version > catalog::kLeap ? kRebuildPause : kPausePerCreation;
+      rebuilt_by_ = std::min(std::max(rebuilt_by_, now) + pause, now + kRebuildPause);
+    }
     map_.Set(*record);
     partitions_.OnDatabase(*record);
     if (record->partition && listed_) changed_wholes_.insert(record->partition->first);

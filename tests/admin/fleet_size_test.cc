@@ -173,16 +173,56 @@ TEST_F(FleetSize, ACommandAsksOneLookoutAboutASlowHost) {
   EXPECT_EQ(desk.network().dials(), 2);
 }
 
-TEST_F(FleetSize, CreatingManyDatabasesShouldNotDialEveryHost) {
+CreateRequest RequestFor(std::size_t count) {
   CreateRequest request;
-  while (request.names.size() < hosts)
+  while (request.names.size() < count)
     request.names.push_back(fmt::format("new-{}", request.names.size()));
+  return request;
+}
+
+// Bug 16.170.
+TEST_F(FleetSize, CreatingManyDatabasesDoesNotDialEveryHost) {
   Time([&](Cluster& session) {
     std::vector<Created> created;
-    EXPECT_TRUE(world.Run(CreateDatabases(session, request, created)));
+    EXPECT_TRUE(world.Run(CreateDatabases(session, RequestFor(hosts), created)));
+    EXPECT_EQ(created.size(), hosts);
+    for (const Created& one : created) EXPECT_EQ(one.record.config.in_sync.size(), 3);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(desk.network().dials(), hosts / 2) << "bug 16.170",
-                          "bug 16.170");
+  EXPECT_LT(desk.network().dials(), hosts / 2);
+}
+
+TEST_F(FleetSize, APrimaryIsGivenItsNewDatabasesTogether) {
+  desk.consensus().conditions().latency = {200ms, 200ms};
+  Time([&](Cluster& session) {
+    std::vector<Created> created;
+    EXPECT_TRUE(world.Run(CreateDatabases(session, RequestFor(8 * hosts), created)));
+    std::map<NodeName, Instant> first;
+    for (const Created& one : created) {
+      const auto [entry, is_new] = first.emplace(one.record.wanted.front(), one.record.created);
+      EXPECT_LT(abs(one.record.created - entry->second), 1s) << one.record.name;
+    }
+  });
+}
+
+TEST_F(FleetSize, AHostThatIsDrainedMeanwhileIsGivenNoMoreOfThem) {
+  desk.consensus().conditions().latency = {200ms, 200ms};
+  Time([&](Cluster& session) {
+    std::vector<Created> created;
+    Scope creating;
+    const Promise<Result<>> outcome;
+    creating.Spawn(Fulfil(CreateDatabases(session, RequestFor(8 * hosts), created), outcome));
+    ASSERT_TRUE(world.RunUntil([&] { return !created.empty(); }));
+    catalog::Catalog other(fleet.worker().runtime(), fleet.worker().consensus());
+    ASSERT_TRUE(world.Run(other.SetDraining("host-99", true)));
+    const Instant drained = desk.runtime().WallTime() + 100ms;
+    EXPECT_TRUE(world.Run(outcome.Get()));
+    for (const Created& one : created) {
+      if (one.record.created < drained) continue;
+      EXPECT_FALSE(Holds(one.record, "host-99")) << one.record.name;
+      // Nor has the controller taken a fleet that was half filled for an uneven one.
+      ASSERT_TRUE(one.record.former_holders.value().empty()) << one.record.name;
+    }
+  });
 }
 
 TEST_F(FleetSize, NorShouldTheController) {
