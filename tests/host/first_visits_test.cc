@@ -100,6 +100,26 @@ TEST_F(FirstVisits, AHostThatHasJustReachedTheCatalogWaitsForIt) {
   EXPECT_LT(dials() - before, 10U);
 }
 
+// Bug 17.61. The whole fleet may be starting, and its elections must come first.
+TEST_F(FirstVisits, AHostThatIsStartingMakesFewLookups) {
+  cluster.machine(kVisited).Kill();
+  world.consensus().SetDown(true);
+  cluster.Start(kVisited);
+  SlowCatalogTo(300ms);
+  const auto calls_for_visits = [this] {
+    const std::uint64_t before = cluster.machine(kVisited).consensus().calls();
+    Visit(0, kDatabases);
+    return cluster.machine(kVisited).consensus().calls() - before;
+  };
+  world.RunFor(1s);
+  EXPECT_LT(calls_for_visits(), kDatabases / 2);
+  world.consensus().SetDown(false);
+  while (!cluster.replicas(kVisited).context().directory.ready()) world.RunFor(10ms);
+  EXPECT_LT(calls_for_visits(), kDatabases / 2);
+  world.RunFor(10s);
+  EXPECT_EQ(Visit(0, kDatabases), kDatabases);
+}
+
 // Bug 27.91. A fleet of this size would give up a silent catalog in under a second.
 TEST_F(FirstVisits, ACatalogThatIsKnownToBeSlowIsNotGivenUp) {
   SlowCatalogTo(200ms);

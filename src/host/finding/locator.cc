@@ -19,8 +19,7 @@ constexpr Duration kLookupPause = 500ms;
 constexpr Duration kMemberLimit = 100ms;
 constexpr Duration kCatalogRest = 2s;
 constexpr Duration kSlownessLasts = 10s;
-// So that clients which retry at once do not keep a starting host busy.
-constexpr Duration kRefusalPause = 200ms;
+constexpr Duration kStartingPause = 50ms;
 constexpr std::size_t kHostsAtOnce = 64;
 constexpr Duration kPatiencePerNode = 10ms;
 constexpr std::size_t kMostRoutes = 50'000;
@@ -130,10 +129,22 @@ Task<Result<std::shared_ptr<Route>>> Locator::FindRecent(std::string name) {
 
 Task<Result<std::shared_ptr<Route>>> Locator::Look(std::string name) {
   io::Runtime& runtime = context_.runtime;
+  // When a whole fleet starts, lookups would take much of the catalog's time from the elections
+  // that their clients are waiting for. So until this host has its own records, it makes one at a
+  // time.
+  const auto starting = [&] {
+    return !context_.directory.ready() ||
+           (!replicas_.listed() && CatalogOnlySlow() && unanswered_since_);
+  };
+  for (const Uptime until = runtime.Now() + kLookupLimit; starting() && runtime.Now() < until;)
+    co_await io::Sleep(runtime, kStartingPause);
+  // When the catalog comes back, it will have the whole fleet to answer.
+  if (!context_.directory.ready()) slow_until_ = runtime.Now() + kSlownessLasts;
+
   bool absent = false;
   const Promise<Result<catalog::Database>> answer;
   const Uptime deadline = runtime.Now() + replication::kRequestLimit;
-  const bool asked = runtime.Now() >= look_after_ || !CatalogGivenUp();
+  const bool asked = !starting() && (runtime.Now() >= look_after_ || !CatalogGivenUp());
   if (asked) {
     // It goes on if this stops waiting, since even a late answer shows that the catalog is there.
     const auto lacked = std::make_shared<bool>();
@@ -275,12 +286,7 @@ Task<std::optional<catalog::Database>> Locator::AskController(std::string name) 
 }
 
 Task<std::optional<catalog::Database>> Locator::AskAllHosts(std::string name, Wanted wanted) {
-  if (!context_.directory.ready()) {
-    // When the catalog comes back, it will have the whole fleet to answer.
-    slow_until_ = context_.runtime.Now() + kSlownessLasts;
-    co_await io::Sleep(context_.runtime, kRefusalPause);
-    co_return std::nullopt;
-  }
+  if (!context_.directory.ready()) co_return std::nullopt;
   Search::Outcome outcome = co_await search_.Find(name, wanted);
   if (outcome.untried.empty() || !CatalogGivenUp()) co_return outcome.newest;
   Rare<"host: every host was asked for a name">();
