@@ -305,7 +305,8 @@ Task<> Locator::Refresh(std::shared_ptr<Route> route) {
   if (runtime.Now() >= refresh_after_) {
     route->looked_up = runtime.Now();
     NoteAsked();
-    relay_.NoteFruitless();
+    // A relay would be late too, and each that is given up costs a handshake with the next.
+    if (!CatalogOnlySlow()) relay_.NoteFruitless();
     const Promise<Result<catalog::Database>> answer;
     scope_.Spawn(Fulfil(Reread(route), answer));
     if (co_await io::WithTimeout(runtime, kLookupPause, answer.Get())) co_return;
