@@ -330,7 +330,8 @@ def test_members_take_snapshots_often_and_keep_their_ids_through_a_power_loss(cl
         list(threads.map(lambda _: ask_member(cluster, "etcd-0", "kv/put", b'{"key": "eA=="}'),
                          range(1100)))
     for member in MEMBERS:
-        wait_until(lambda: list(cluster.node(member)["dir"].glob("member/snap/*.snap")))
+        folder = Path(cluster.node(member)["dir"])
+        wait_until(lambda: list(folder.glob("member/snap/*.snap")))
     cluster.kill(*MEMBERS)
     cluster.restart()
     assert [id_of(cluster, member) for member in MEMBERS] == ids
