@@ -79,8 +79,9 @@ Task<Result<>> Coverage::Run(SlotSet wanted, Taker take) {
 }
 
 std::size_t Coverage::RequestBytes() const {
+  constexpr std::size_t kLengthBytes = 16;  // In the request, and in its list of words.
   std::size_t bytes = 0;
-  for (const std::string_view word : step_.args) bytes += word.size() + sizeof(word);
+  for (const std::string_view word : step_.args) bytes += word.size() + kLengthBytes;
   return bytes;
 }
 
