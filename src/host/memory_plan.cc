@@ -101,6 +101,14 @@ Result<MemoryPlan> PlanMemory(const MemorySettings& settings) {
               FormatSize(plan.request_bytes + (2 * plan.job_bytes) + plan.own_bytes));
 }
 
+// Most of a log is then entries that have been flushed, which cost nothing to free. It takes no
+// memory, and a smaller one holds up commits, so it does not shrink with a small host's default.
+std::uint64_t LogBytes(std::uint64_t memory_bytes, std::uint64_t limit_bytes) {
+  constexpr std::uint64_t kLogPerMemory = 4;
+  if (memory_bytes >= limit_bytes / 16) memory_bytes = std::max(memory_bytes, limit_bytes / 8);
+  return kLogPerMemory * memory_bytes;
+}
+
 double ExcessOf(std::uint64_t used_bytes, std::uint64_t limit_bytes) {
   constexpr double kFrom = 0.75;
   constexpr double kWhole = 0.875;

@@ -35,6 +35,9 @@ struct MemoryPlan {
 // too, and then make the other parts smaller. Those that still don't fit are refused.
 [[nodiscard]] Result<MemoryPlan> PlanMemory(const MemorySettings& settings);
 
+// The most that its logs may have on the disks.
+[[nodiscard]] std::uint64_t LogBytes(std::uint64_t memory_bytes, std::uint64_t limit_bytes);
+
 // From 0 to 1, as what the process really uses nears its limit. It then gives up its cache, and
 // after that most of its room for writes, to whatever no part counts.
 [[nodiscard]] double ExcessOf(std::uint64_t used_bytes, std::uint64_t limit_bytes);

@@ -32,6 +32,7 @@ TEST(MemoryPlan, OfTheDefaultsLeavesAnEighthAtEverySizeAndNumberOfShards) {
       ASSERT_EQ(plan->shards, std::clamp<std::uint64_t>(limit / kLarge, 1, shards));
       ASSERT_GE(plan->memory_bytes, limit / 16);
       ASSERT_GE(plan->cache_bytes, limit / 8);
+      ASSERT_EQ(LogBytes(plan->memory_bytes, limit), limit / 8 * 4);
       if (limit >= kLarge) ASSERT_GE(plan->request_bytes / plan->shards, 256 * kMiB);
     }
   }

@@ -28,8 +28,6 @@
 namespace neap::host {
 namespace {
 
-// Most of the log is then entries that have been flushed, which cost nothing to free.
-constexpr std::size_t kLogPerMemory = 4;
 // A host backs about twice as many databases as it leads.
 constexpr std::size_t kReplicasPerPrimary = 3;
 constexpr std::size_t kLargestFlushBytes = 64 * kMiB;
@@ -78,8 +76,9 @@ replication::Replicas::Limits ReplicasLimits(const Shard::Parts& parts) {
   const std::size_t memory_bytes = parts.options.memory_bytes;
   const std::size_t entry_bytes =
       PartOf(parts, parts.options.entry_bytes.value_or(kReplicasPerPrimary * memory_bytes));
-  return {.log_bytes = std::min(kLogPerMemory * (memory_bytes / parts.folders.size()),
-                                log::Log::Options{}.max_bytes),
+  return {.log_bytes =
+              std::min(LogBytes(memory_bytes, parts.options.limit_bytes) / parts.folders.size(),
+                       log::Log::Options{}.max_bytes),
           .memory_bytes = entry_bytes / 2,
           .pressing_bytes = std::max(Scaled(entry_bytes, kPressingShare), kLeastPressingBytes),
           .kept_bytes = PartOf(parts, memory_bytes / 2)};
