@@ -10,6 +10,7 @@
 #include "replication/dating.h"
 #include "replication/fitness.h"
 #include "replication/replay.h"
+#include "replication/replicas.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -25,6 +26,20 @@ bool OwesArchive(Store& store, Uptime now) {
   const RecentLog::Kept* const kept = store.recent().oldest();
   return kept != nullptr && now - kept->since < kShippingLimit &&
          kept->entries[0].epoch < store.history().last().epoch;
+}
+
+// Whether the primaries that serve on this loop have logged more than that, and held it back.
+bool HasUnsent(const Context& context, std::size_t bytes) {
+  std::size_t held_bytes = 0;
+  for (const Context* folder : context.commons.folders) held_bytes += folder->memory_bytes;
+  if (held_bytes <= bytes) return false;
+  std::size_t unsent_bytes = 0;
+  for (const auto& [id, replica] : context.commons.shards.own_replicas().all()) {
+    if (replica->primary() == nullptr || !replica->primary()->serving()) continue;
+    const History& history = replica->store().history();
+    unsent_bytes += history.entries().BytesFrom(replica->store().persisted() - history.base());
+  }
+  return unsent_bytes > bytes;
 }
 
 // Before a catch-up, a memtable is flushed if it is this much of a full one.
@@ -424,10 +439,16 @@ double Primary::CopiesPressure(std::size_t more_bytes) const {
   const std::size_t bytes = store_.history().memory_bytes() + more_bytes;
   const Uptime now = context_.runtime.Now();
   double most = pushback.PressureOn(nullptr, bytes, now);
+  std::size_t least_limit_bytes = SIZE_MAX;
   for (const Follower& follower : followers_) {
-    if (const rpc::Channel* const channel = follower.channel())
+    if (const rpc::Channel* const channel = follower.channel()) {
       most = std::max(most, pushback.PressureOn(channel, bytes, now));
+      least_limit_bytes = std::min(least_limit_bytes, pushback.LimitOf(channel));
+    }
   }
+  // A follower can't tell of what it has yet to be sent, and many such writes may come at once.
+  constexpr std::size_t kLargeBytes = kMiB;
+  if (most < 1 && more_bytes >= kLargeBytes && HasUnsent(context_, least_limit_bytes / 2)) return 1;
   return most;
 }
 

@@ -5,9 +5,12 @@
 namespace neap::replication {
 
 void Pushback::Hear(const rpc::Channel* from, const engine::Fullness& fullness, Uptime now) {
-  std::erase_if(heard_,
-                [&](const auto& each) { return each.first == from || each.second.until <= now; });
-  if (fullness.bytes > fullness.limit_bytes) heard_[from] = {fullness, now + kSilence};
+  heard_[from] = {fullness, now + kSilence};
+}
+
+std::size_t Pushback::LimitOf(const rpc::Channel* from) const {
+  const auto found = heard_.find(from);
+  return found == heard_.end() ? SIZE_MAX : found->second.fullness.limit_bytes;
 }
 
 double Pushback::PressureOn(const rpc::Channel* from, std::size_t bytes, Uptime now) const {

@@ -12,7 +12,8 @@
 namespace neap::replication {
 
 // From format 7, over each link that it follows by: at every tick while it is past its limit,
-// whenever it has filled or emptied by a step, and once more at the end.
+// whenever it has filled by a step, and once more at the end. A small host also begins each link
+// with one, so that its limit is known.
 struct ShortOfMemory {
   static constexpr rpc::Type kType = 127;
   engine::Fullness fullness;
@@ -25,6 +26,8 @@ class Pushback {
   void Hear(const rpc::Channel* from, const engine::Fullness& fullness, Uptime now);
 
   [[nodiscard]] bool empty() const { return heard_.empty(); }
+  // The last that it gave, however long ago. SIZE_MAX if it gave none.
+  [[nodiscard]] std::size_t LimitOf(const rpc::Channel* from) const;
   // See Fullness::PressureOn.
   [[nodiscard]] double PressureOn(const rpc::Channel* from, std::size_t bytes, Uptime now) const;
 

@@ -39,6 +39,12 @@ Context& Furnish(std::deque<Shelf>& shelves, Replicas& replicas, Commons& common
   return shelves.front().context();
 }
 
+// Whether the requests that a few peers hold could fill it at one stroke. A limit that the largest
+// values fill by themselves would only keep them waiting.
+bool IsSmall(const Replicas::Limits& limits) {
+  return limits.pressing_bytes >= 32 * kMiB && limits.pressing_bytes < kGiB;
+}
+
 std::vector<const Condition*> ConditionsOf(const std::deque<Shelf>& shelves) {
   std::vector<const Condition*> conditions;
   conditions.reserve(shelves.size());
@@ -335,6 +341,8 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
   handlers.On<ForShard>([](rpc::Channel&, ForShard) {});  // It has brought its channel here.
   handlers.On<Introduce>([this](rpc::Channel& channel, Introduce told) -> Task<Result<rpc::Done>> {
     if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
+    if (IsSmall(limits_) && context_.runtime.format() >= Format::kV7)
+      channel.Send(ShortOfMemory{{.limit_bytes = limits_.pressing_bytes}});
     co_return rpc::Done{};
   });
   handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {

@@ -45,6 +45,7 @@ class Shards {
   [[nodiscard]] bool Owns(DbId id) const { return stretch_.Owns(id); }
   // These three are indexes.
   [[nodiscard]] std::uint32_t own() const { return stretch_.index; }
+  [[nodiscard]] const Replicas& own_replicas() const { return *members_[own()].replicas; }
   [[nodiscard]] std::uint32_t main() const { return members_.size() - 1; }
   [[nodiscard]] std::uint32_t Of(DbId id) const { return ShardOf(id, count()); }
   [[nodiscard]] bool on_main() const { return own() == main(); }

@@ -1,6 +1,9 @@
 // A host with little memory follows primaries that have much (bug 17.120).
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "tests/host/tenant.h"
 #include "tests/host/unflushed.h"
 
 namespace neap::host {
@@ -59,6 +62,31 @@ TEST_F(SmallFollower, TakesLessOnceItsProcessIsNearItsLimit) {
   used_bytes = kGiB;
   world.RunFor(1s);
   EXPECT_LT(Flood(), 12 * kMiB);
+}
+
+// They are all logged before the follower has had a byte of them.
+TEST(SmallFollowerOfMany, IsNotSentAllTheirLargeWritesAtOnce) {
+  constexpr std::uint64_t kDatabases = 24;
+  Cluster cluster(3, 1, /*shards=*/1);
+  KeepWritesUnflushed(cluster, 8 * std::uint64_t{kGiB});
+  Options options = cluster.OptionsOf(2);
+  options.memory_bytes = 20 * kMiB;
+  cluster.machine(2).Kill();
+  cluster.Start(2, std::move(options));
+  std::deque<Tenant> tenants;
+  for (std::uint64_t id = 2; id < 2 + kDatabases; ++id) {
+    CreateBeside(cluster, DbId{id}, fmt::format("db{}", id), {"host-0", "host-1", "host-2"});
+    tenants.emplace_back(cluster, cluster.worker(), 0, fmt::format("db{}", id));
+  }
+  for (Tenant& tenant : tenants) tenant.Send({"SETRANGE", "k", "6000000", "v"});
+  std::size_t most_bytes = 0;
+  const Duration end = cluster.world().elapsed() + 3s;
+  ASSERT_TRUE(cluster.world().RunUntil([&] {
+    most_bytes = std::max(most_bytes, cluster.replicas(2).context().memory_bytes);
+    return cluster.world().elapsed() > end;
+  }));
+  EXPECT_GT(most_bytes, 6'000'000);
+  EXPECT_LT(most_bytes, 80 * kMiB);
 }
 
 }  // namespace
