@@ -9,9 +9,16 @@ namespace {
 
 // Two that are being read, and four pieces of output that wait to be written.
 constexpr std::size_t kSectionsHeld = 6;
+// What any job's reads and output hold while they wait for a slow disk.
+constexpr std::size_t kLightJobBytes = 16 * kMiB;
 constexpr Duration kReviewPause = 500ms;
 
 }  // namespace
+
+bool HeavyJobs::Counts(const pool::Job& job, std::uint64_t section_bytes) const {
+  return section_bytes > kLightBytes ||
+         (budget_bytes_ < kBudgetBytes && job.InputBytes() > kLightBytes);
+}
 
 HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& errands,
                         const pool::Job& job, std::uint64_t section_bytes)
@@ -19,8 +26,8 @@ HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& e
       runtime_(runtime),
       errands_(errands),
       terms_(job.claim),
-      bytes_(std::min({kSectionsHeld * section_bytes, 2 * job.InputBytes(), kBudgetBytes / 2,
-                       jobs.budget_bytes_})),
+      bytes_(std::min({section_bytes > kLightBytes ? kSectionsHeld * section_bytes : kLightJobBytes,
+                       2 * job.InputBytes(), kBudgetBytes / 2, jobs.budget_bytes_})),
       place_(jobs.claims_.emplace(runtime.Now() + job.claim.due_in, this)) {}
 
 HeavyJobs::Claim::~Claim() {

@@ -47,8 +47,9 @@ class HeavyJobs {
     std::multimap<Uptime, Claim*>::iterator place_;
   };
 
-  // A job with no larger section claims nothing.
+  // A job with no larger section claims nothing, unless the budget has had to be cut.
   static constexpr std::uint64_t kLightBytes = kMiB;
+  [[nodiscard]] bool Counts(const pool::Job& job, std::uint64_t section_bytes) const;
 
  private:
   std::size_t budget_bytes_;

@@ -448,7 +448,7 @@ Task<Result<Jobs::Done>> Jobs::AwaitOutputs(pool::Job job, Runs inputs, Duration
   const std::optional<Expiry> gone_by = GoneBy(inputs);
   NEAP_CO_LET(const std::uint64_t section_bytes, co_await LargestSectionBytes(std::move(inputs)));
   std::optional<HeavyJobs::Claim> memory;
-  if (Shared& shared = context_.shared; section_bytes > HeavyJobs::kLightBytes) {
+  if (Shared& shared = context_.shared; shared.heavy_jobs->Counts(job, section_bytes)) {
     const Uptime asked = shared.runtime.Now();
     memory.emplace(*shared.heavy_jobs, shared.runtime, shared.store.errands(), job, section_bytes);
     co_await memory->Await();

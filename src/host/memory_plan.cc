@@ -13,7 +13,6 @@ constexpr std::uint64_t kShardBytes = kGiB;
 constexpr std::uint64_t kShardsRequestBytes = 256 * kMiB;
 constexpr std::uint64_t kAmpleRequestBytes = 512 * kMiB;
 constexpr std::uint64_t kShardsJobBytes = 48 * kMiB;
-constexpr std::uint64_t kAmpleJobBytes = 192 * kMiB;
 constexpr std::uint64_t kProcessBytes = 64 * kMiB;
 constexpr std::uint64_t kShardsOwnBytes = 48 * kMiB;
 // Busy ones take half of that, so all together may come to a quarter of the limit.
@@ -40,12 +39,12 @@ MemoryPlan PlanFor(const MemorySettings& settings, std::uint32_t shards) {
   const std::uint64_t limit_bytes = settings.limit_bytes;
   const MemoryPlan least = Least(limit_bytes, shards);
   const MemoryPlan ample =
-      Least(limit_bytes,
-            static_cast<std::uint32_t>(std::clamp<std::uint64_t>(limit_bytes / kShardBytes, 1, 4)));
+      Least(limit_bytes, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+                             limit_bytes / kShardBytes, 1, 4 * std::uint64_t{shards})));
   MemoryPlan plan = least;
   plan.request_bytes =
       std::max(least.request_bytes, std::min(ample.request_bytes, kAmpleRequestBytes));
-  plan.job_bytes = std::max(least.job_bytes, std::min(ample.job_bytes, kAmpleJobBytes));
+  plan.job_bytes = ample.job_bytes;
   const auto set = [&plan](std::uint64_t memory_bytes, std::uint64_t cache_bytes) {
     plan.memory_bytes = memory_bytes;
     plan.entry_bytes = kEntriesPerMemory * memory_bytes;
