@@ -13,7 +13,6 @@ constexpr std::uint64_t kShardBytes = kGiB;
 constexpr std::uint64_t kShardsRequestBytes = 256 * kMiB;
 constexpr std::uint64_t kAmpleRequestBytes = 512 * kMiB;
 constexpr std::uint64_t kShardsJobBytes = 48 * kMiB;
-constexpr std::uint64_t kAmpleJobBytes = 192 * kMiB;
 constexpr std::uint64_t kProcessBytes = 64 * kMiB;
 constexpr std::uint64_t kShardsOwnBytes = 48 * kMiB;
 // Busy ones take half of that, so all together may come to a quarter of the limit.
@@ -40,12 +39,12 @@ MemoryPlan PlanFor(const MemorySettings& settings, std::uint32_t shards) {
   const std::uint64_t limit_bytes = settings.limit_bytes;
   const MemoryPlan least = Least(limit_bytes, shards);
   const MemoryPlan ample =
-      Least(limit_bytes,
-            static_cast<std::uint32_t>(std::clamp<std::uint64_t>(limit_bytes / kShardBytes, 1, 4)));
+      Least(limit_bytes, static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+                             limit_bytes / kShardBytes, 1, 4 * std::uint64_t{shards})));
   MemoryPlan plan = least;
   plan.request_bytes =
       std::max(least.request_bytes, std::min(ample.request_bytes, kAmpleRequestBytes));
-  plan.job_bytes = std::max(least.job_bytes, std::min(ample.job_bytes, kAmpleJobBytes));
+  plan.job_bytes = ample.job_bytes;
   const auto set = [&plan](std::uint64_t memory_bytes, std::uint64_t cache_bytes) {
     plan.memory_bytes = memory_bytes;
     plan.entry_bytes = kEntriesPerMemory * memory_bytes;
@@ -99,6 +98,14 @@ Result<MemoryPlan> PlanMemory(const MemorySettings& settings) {
               FormatSize(plan.SumBytes()), FormatSize(limit_bytes), FormatSize(plan.memory_bytes),
               FormatSize(plan.cache_bytes),
               FormatSize(plan.request_bytes + (2 * plan.job_bytes) + plan.own_bytes));
+}
+
+// Most of a log is then entries that have been flushed, which cost nothing to free. It takes no
+// memory, and a smaller one holds up commits, so it does not shrink with a small host's default.
+std::uint64_t LogBytes(std::uint64_t memory_bytes, std::uint64_t limit_bytes) {
+  constexpr std::uint64_t kLogPerMemory = 4;
+  if (memory_bytes >= limit_bytes / 16) memory_bytes = std::max(memory_bytes, limit_bytes / 8);
+  return kLogPerMemory * memory_bytes;
 }
 
 double ExcessOf(std::uint64_t used_bytes, std::uint64_t limit_bytes) {
