@@ -33,7 +33,8 @@ class SpareFrames {
     room_bytes_ += lines * kCacheLineBytes;
     Spare* const taken = std::exchange(tops_[lines], tops_[lines]->below);
     // Requests begin in bursts, and the next one's frames have lain here since the last burst.
-    if (tops_[lines] != nullptr) Prefetch(tops_[lines], size);
+    const Spare* const next = tops_[lines];
+    if (std::exchange(fetched_[lines], next) != next && next != nullptr) Prefetch(next, size);
     return taken;
   }
 
@@ -51,6 +52,7 @@ class SpareFrames {
   };
 
   std::array<Spare*, 64> tops_{};
+  std::array<const Spare*, 64> fetched_{};  // The last of each size to be prefetched.
   // Enough for the requests of one busy turn. Reuse would hide a late use from the sanitizer.
   std::size_t room_bytes_ = __has_feature(address_sanitizer) ? 0 : std::size_t{2} << 20;
 };
