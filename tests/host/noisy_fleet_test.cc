@@ -152,6 +152,15 @@ TEST(NoisyFleet, KeepsItsCopiesAndStillLeavesAHostThatIsFarSlower) { ExpectItCal
 
 TEST(NoisyFleet, AlsoInThreeZones) { ExpectItCalmsDown(42, 3min, 3); }
 
+TEST(NoisyFleet, DoesNotTakeBackAHostThatWasSlowBeforeTheNoiseBegan) {
+  NoisyFleet fleet(30);
+  fleet.SlowDisk(7, 300ms);
+  fleet.Watch(70s);
+  fleet.MakeNoisy();
+  fleet.Watch(2min);
+  EXPECT_TRUE(fleet.IsLeft(7));
+}
+
 // It takes minutes.
 TEST(NoisyFleet, DISABLED_AlsoWithAHundredHostsForHalfAnHour) { ExpectItCalmsDown(100, 30min); }
 

@@ -388,7 +388,9 @@ void Gait::Judge() {
   total_.Add(now, drag.total(), false);
   const bool dragging = drag.total() >= std::max(kLeastDrag, drag.usual);
   if (dragging) dragged_last_ = now;
-  if (!dragging || !MostPeersAreUnder(drag.total() / kTimesItsPeers)) {
+  // Once it is slow, a bad moment of its peers is no recovery, unless that is as bad.
+  const int times = slow() && limping_since_ ? 1 : kTimesItsPeers;
+  if (!dragging || !MostPeersAreUnder(drag.total() / times)) {
     if (dragging || now - dragged_last_ > kConfirmation) limping_since_.reset();
     if (!slow()) return;
     return NetworkInDoubt() ? aside_->OnDoubt() : aside_->OnWell(!replicas_.load().peers.empty());
