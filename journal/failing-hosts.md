@@ -55,7 +55,7 @@ the host stayed in one run, and in two it stepped aside late, came back and left
 
 The directed test of loss passed for its own seed and failed for 6% of others, which showed when unrelated changes shifted the draws. It has since failed for none of 1,600.
 
-**The cap** is a list in etcd with places for a tenth of the hosts. Asking peers alone would let nearly half of a fleet step aside. It adds no new need, since leaving an in-sync set takes etcd anyway.
+**The cap** is a list in etcd with places for a tenth of the hosts. Asking peers alone would let nearly half of a fleet step aside. It adds no new need, since leaving an in-sync set takes etcd anyway. [Uneven machines](uneven-machines.md) needed more.
 
 The aim of twice the usual p99 within 5 s is met for a slow disk, delay and a host that is stopped most of the time. It is missed in two runs of three on a crowded core.
 [Scaling](../docs/scaling.md#slow-hosts) has the figures. They are from one machine, and none was taken on separate ones.

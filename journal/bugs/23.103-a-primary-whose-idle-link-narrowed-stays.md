@@ -1,10 +1,15 @@
-# 23.103: a primary whose link narrowed while it was idle sometimes stays
+# 23.103: a primary whose link narrowed while it was idle sometimes stayed
 
-**Open. Found by** running `VerySlowHost.WhoseLinkNarrowedWhileItWasIdle` with more seeds than its four, by a model that had not written it. It has been seen only on simulated machines.
+**Found by** running `VerySlowHost.WhoseLinkNarrowedWhileItWasIdle` with more seeds than its four, by a model that had not written it. It has been seen only on simulated machines.
 
-**How it shows.** In 3 of 299 runs the primary had not called itself slow 30 s after the load began. In the one that was timed, writes took up to 0.41 s. A backup with such a link stepped aside in all of 30 runs.
+**How it showed.** In 3 of 299 runs the primary had not called itself slow 30 s after the load began. Writes took up to 0.41 s.
 
-**The cause** is not known, and no fix was tried. One guess is that of [21.8](21.8-narrow-link-never-steps-aside.md): the host takes the queue for its usual round trip.
+**The cause.** In those runs most of the queue lay in the forwarder's link. The primary's own were under the 16 KiB that count as a backlog, and it took their round trips of 118 ms for its usual.
 
-**The test** is `NarrowedIdleLink.ItsPrimaryStepsAsideAtEverySeed`, an expected failure that tries seeds until one fails.
-Any change to what hosts send reshuffles the runs, so about one such change in fifty will fail one of the older test's two seeds with a slow primary.
+**The fix** is that of [29.121](29.121-a-slow-past-was-an-excuse.md): a distance explains at most twice the quickest round trip. It then stepped aside within 6 s at each of 1,000 seeds.
+
+**Tried first.** Letting the forwarder blame a lone loaded link after a trial changed no run. Counting 8 KiB as a backlog cured this scene, but left a link of 60 KiB/s uncured in 82 of 200 runs.
+
+**What is left (32.60).** At 12 KiB/s, 67 of 350 primaries stay. Presumably no round trip is quick there, since the question itself takes long to send.
+
+**The tests** are `NarrowedIdleLink.ItsPrimaryStepsAsideAtEverySeed`, and an expected failure beside it.
