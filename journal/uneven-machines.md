@@ -49,5 +49,6 @@ With 40 real hosts and 120 databases on one busy machine, and hosts stopped by s
 
 - **It does not cure the tail.** Writes still wait for noisy hosts, as they did. Only a commit that needs two copies of three would change that.
 - In an uneven fleet, a fault under three times the noise is waited for. Before, it competed with the noise for a place: at the end of each of the three runs above, a disk that took 0.7 s was still in sync 5 s later.
+- A fault near the bar comes and goes with it. Among 200 noisy hosts, a disk that took 0.3 s was left, taken back within a minute, and left for good once it had lasted 5 minutes. That was one run, and no test keeps it.
 - When noise begins, up to a tenth of the hosts step aside until enough have reported: 2 to 12% of the databases are short over the first minute.
 - Under 8 hosts, or before format 7, there is no such bar.
