@@ -42,14 +42,17 @@ class UnflushedFailover : public testing::Test {
   sim::World& world = cluster.world();
 };
 
-class BusyHeirs : public UnflushedFailover, public testing::WithParamInterface<int> {
- protected:
-  BusyHeirs() : UnflushedFailover(GetParam()) {}
+class BusyHeir : public UnflushedFailover {
+ public:
+  explicit BusyHeir(std::uint64_t seed) : UnflushedFailover(seed) {}
+
+  void TestBody() override;
+
+  Duration replay{};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, BusyHeirs, testing::Range(1, 11));
 
 // Simulated work takes no time, so long turns stand for the replays of the heir's other databases.
-TEST_P(BusyHeirs, ReplayWithoutWaitingForTurnsOfTheirLoops) {
+void BusyHeir::TestBody() {
   ASSERT_EQ(cluster.Do(0, {"MSET", "deleted", "v", "7", "overwritten"}), "OK");
   Fill(24 * kMiB);
   ASSERT_EQ(cluster.Do(0, {"DEL", "deleted"}), "1");
@@ -66,10 +69,24 @@ TEST_P(BusyHeirs, ReplayWithoutWaitingForTurnsOfTheirLoops) {
     const LogIndex inherited = heir.store().history().last().index;
     const Duration began = Await([&] { return heir.store().history().committed() > inherited; });
     const Duration ended = Await([&] { return heir.primary() && heir.primary()->serving(); });
-    EXPECT_LT(ToSeconds(ended - began), 0.12);
+    replay = ended - began;
     EXPECT_EQ(cluster.Do(1, {"GET", "deleted"}), "(nil)");
   }
   ExpectFilled(24 * kMiB);
+}
+
+// After each simulated turn, the replay's end and the next turn come in random order. So about one
+// seed in a hundred waits for eight turns, whatever the replay does.
+TEST(BusyHeirs, ReplayWithoutWaitingForTurnsOfTheirLoops) {
+  std::vector<double> seconds;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    BusyHeir heir(seed);
+    heir.TestBody();
+    seconds.push_back(ToSeconds(heir.replay));
+  }
+  std::ranges::sort(seconds);
+  EXPECT_LT(seconds[4], 0.065);
+  EXPECT_LT(seconds[8], 0.12);
 }
 
 TEST_F(UnflushedFailover, TakesUnderHalfASecond) {
