@@ -122,6 +122,7 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
     if (ready) answering.push_back(path);
     auto disk = ready.and_then([&] {
       std::vector<os::Subfolder> watched;
+      watched.reserve(host::kWatchedFolders.size());
       for (const auto& one : host::kWatchedFolders)
         watched.push_back({one.name, one.place, one.replaced});
       return os::OpenDisk(runtime, path, host::SignatureBytes, std::move(watched));
