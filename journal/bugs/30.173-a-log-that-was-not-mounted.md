@@ -11,3 +11,5 @@ The test then showed 32.20, which `files` had too: a note was brought up to date
 **Test.** `test_a_purge_names_a_host_whose_log_is_not_mounted`.
 
 **Cost.** Two more small files in a data folder, which are read at each check of it. Whoever deletes `log` by hand must now delete its note too. A folder that was exchanged before this version first ran is not seen.
+
+**Open: 32.161.** When the old folder is put back its note goes, and nothing names the one that stood in for it. The manual says to wipe that first.

@@ -28,6 +28,9 @@ Earlier databases of the name each take a swap. Those come first, so a command t
 **Why `erase_wanted`.** Setting `erase_before` at once needs no new field. But from then on a sweep leaves only the newest snapshot, and no mark is made until every partition is clean. The purge of a large database takes hours, in which a partitioned one would have had no new moment.
 A database that ends while a wish waits has no clean snapshot, so all of it goes. A drop therefore gives its caution, and a rewind waits.
 
+**32.160.** A test of the first version, by a model that had not written it, found two steps that only the command hurried: the mark after which a partition's old snapshots go, and the sweep of a database that is left out. The partition's primary now asks for the mark, and the other's sweeps.
+For those few seconds a rewind can still reach an earlier moment, and says that it undoes the purge. If that sweep's host restarts, the janitor's next round does it.
+
 **Asking.** `db drop` refuses without a terminal or `--yes`. The two erasures that 0.6 did without asking, a purge and the drop of a dropped database, ask only at a terminal, so that scripts go on working.
 
 **Tests.** `tests/archive/endings_test.cc` kills each command after each of its first ten round trips to the catalog, with and without partitions. Two tests in `tests/e2e/test_archive.py` cover the questions and the report.

@@ -24,6 +24,8 @@ constexpr Duration kHoldPause = 500us;
 // A follower can't tell what has been shipped, but its primary ships what is flushed at once.
 constexpr Duration kFollowersKeep = 1min;
 constexpr Duration kRewindPause = 3s;
+// A command that has stayed has asked by then.
+constexpr Duration kMarkPause = 2s;
 
 bool IsErasing(const Writer& writer) {
   const Instant before = writer.record().archiving.erase_before;
@@ -38,11 +40,18 @@ bool IsReadyToErase(replication::Replica& replica) {
 }
 
 // If it fails, a later tick tries again.
-Task<> BeginErasure(catalog::Catalog& catalog, DbId id, Instant wanted) {
-  std::ignore = co_await catalog.Update(id, [wanted](catalog::Database& record) -> Result<> {
+Task<Result<catalog::Database>> BeginErasure(catalog::Catalog& catalog, DbId id, Instant wanted) {
+  co_return co_await catalog.Update(id, [wanted](catalog::Database& record) -> Result<> {
     record.archiving.erase_before = std::max(record.archiving.erase_before, wanted);
     return {};
   });
+}
+
+// A partition's old snapshots stay until a mark has passed a clean one, which may be hours away.
+Task<> AskForMark(replication::Context& context, DbId first) {
+  co_await io::Sleep(context.runtime, kMarkPause);
+  if (const Result<catalog::Database> record = co_await context.catalog.Get(first))
+    std::ignore = co_await context.Call(record->config.primary, CatchUp{first}, CatchUp::kLongest);
 }
 
 }  // namespace
@@ -144,6 +153,14 @@ void Archivist::Review(const Vault& vault) {
       writers_.try_emplace(id, shared_, replica, archive);
   }
   for (auto& [id, writer] : writers_) writer.Review(vault);
+  if (erasing_.empty()) {
+    std::set<DbId> unmarked;
+    for (const auto& [id, writer] : writers_) {
+      if (writer.record().partition && IsErasing(writer) && writer.Report().snapshots > 1)
+        unmarked.insert(WholeId(writer.record()));
+    }
+    for (const DbId first : unmarked) erasing_.Spawn(AskForMark(context_, first));
+  }
   if (context_.directory.controller() != context_.self || !replicas_.shards().on_main())
     return janitor_.reset();
   if (!janitor_) janitor_.emplace(context_, hooks_.tell_time);
@@ -155,6 +172,14 @@ void Archivist::ReviewReplicas() {
   const bool looks = rewinding_.empty() && now >= next_look_at_rewinds_;
   if (looks) next_look_at_rewinds_ = now + kRewindPause;
   const bool may_erase = erasing_.empty();
+  const auto erase = [](Archivist* self, catalog::Database record) -> Task<> {
+    const auto stored =
+        co_await BeginErasure(self->context_.catalog, record.id, record.archiving.erase_wanted);
+    const Result<Vault> vault = self->OpenVault();
+    // One that is left out has no writer to sweep it.
+    if (stored && vault && !WhyLeftOut(vault->settings(), *stored).empty())
+      self->scope_.Spawn(self->NoteEnd(*vault, *stored));
+  };
   // Followers give way first, and then the primaries that keep most.
   std::multimap<std::size_t, replication::RecentLog*, std::greater<>> keeping;
   std::size_t kept_bytes = 0;
@@ -165,8 +190,7 @@ void Archivist::ReviewReplicas() {
       rewinding_.Spawn(
           [](auto task) -> Task<> { std::ignore = co_await task; }(FinishRewind(*original)));
     }
-    if (may_erase && IsReadyToErase(*replica))
-      erasing_.Spawn(BeginErasure(context_.catalog, id, record.archiving.erase_wanted));
+    if (may_erase && IsReadyToErase(*replica)) erasing_.Spawn(erase(this, record));
     replication::RecentLog& log = replica->store().recent();
     if (log.oldest() == nullptr) continue;
     const Result<Writer*> writer = WriterOf(id);

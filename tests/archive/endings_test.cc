@@ -122,6 +122,26 @@ TEST_F(Ended, ByAPurgeThatNoPrimaryCouldDate) {
   EXPECT_LT(Records().front().archiving.erase_before, world().WallTime());
 }
 
+// Bug 32.160.
+TEST_F(Ended, ByAPurgeThatWaitsForNoOrdinaryMark) {
+  Create(3);
+  Must(admin::SetArchive(admin(), {.every = 1h}));
+  Fill(3, 20, "kept");
+  Must(admin::PurgeDatabase(admin(), "shop", false, InArchive::kErased));
+  world().RunFor(30s);
+  EXPECT_FALSE(Archived(kSecret));
+}
+
+TEST_F(Ended, NorForTheJanitorIfItIsLeftOut) {
+  Create(1);
+  Must(admin::ChangeDatabase(admin(), "shop", {.archived = false}));
+  world().RunFor(10s);
+  Fill(3, 20, "kept");
+  Must(admin::PurgeDatabase(admin(), "shop", false, InArchive::kErased));
+  world().RunFor(30s);
+  EXPECT_FALSE(Archived(kSecret));
+}
+
 // The purge of a large database takes hours.
 struct ErasureThatWaitsForThePool : Ended {
   ErasureThatWaitsForThePool() {
