@@ -40,6 +40,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Errands](errands.md) | Background work reserves its space, and shares one pace that deadlines raise | Beside a full-size purge, write p99 fell from 6.4 times its usual value to 1.15 |
 | [Pace by feedback](pace-by-feedback.md) | Set background work's speed by what tenants wait for | A pace that suits the disk, and no scrub of files that are rewritten anyway |
 | [Repair](repair.md) | Let a missing copy go first, from both survivors, to many hosts | 106 to 193 MB/s beside tenants, from 27 |
+| [Spare files](spare-files.md) | Don't reuse small files | The pacer of the disk had been off, and that was much of the tail |
 
 ## Replication and the fleet
 
@@ -70,6 +71,9 @@ The [manual](../README.md#manual) has the current ones.
 | [Knowing who is who](identity.md) | Folders, starts and peers prove whose they are | A mixed-up folder, name or address loses nothing |
 | [etcd's terms and lists](etcd-terms-and-lists.md) | A member starts in a raised term, and by the members in its log | No folder that went back can lead |
 | [An abandoned split](an-abandoned-split.md) | A child whose slots its parent serves is void, and a new one overrules it | No keys are lost to a host that returns |
+| [Uneven machines](uneven-machines.md) | A host steps aside only if it stands out from the fleet's last 5 minutes | Among 100 noisy simulated hosts, no database is a copy short, where 27% were |
+| [Ending the waiting](ending-the-waiting.md) | Short history, fewer reads at a start, deputies for surveys, and creations by primary | With 150 hosts, 24,000 creations in 13 s, from 24 |
+| [One limit on a host's memory](memory-plan.md) | Divide it in one function, and let followers push back | A host of 1 GiB lives at its defaults |
 
 ## Tenants
 
@@ -152,6 +156,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | 29.x | found in the last checks of 0.6 |
 | 30.x | found in 0.6 |
 | 31.x | found [while those were being fixed](first-checks-of-0.7.md) |
+| 32.x | found [during the work on speed](second-checks-of-0.7.md) |
 
 ## Checking
 
@@ -175,6 +180,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Four questions for many machines](many-machines.md) | Rates, repair, the promises and costs, on separate machines | 8 primaries write 6.9 times as much as one |
 | [Version 0.6 on many machines](many-machines-0.6.md) | The promises through a real power loss, and `harbor` | Nothing was lost, and purges kept their bounds. A host serves 7,000 to 10,000 a second from disk, not 42,000 |
 | [Where the time goes](where-the-time-goes.md), and [in full](where-the-time-goes-in-full.md) | The main job on 1,200 hosts, beside its limits | The machines mostly wait, for etcd |
+| [Where the time goes in 0.7](where-the-time-goes-0.7.md), and [in full](where-the-time-goes-0.7-in-full.md) | The same run again | The fleet is back in 17.5 s under its clients, and p99 is a sixth of what it was |
 | [A newcomer's walk-through](walk-through.md) | Follow the manual as written, from a fresh clone and from the package | Four stumbles and four untrue statements mended |
 | [Checks of 0.5](checks-of-0.5.md) | New readers try each fix, and the tests are repeated on a busy machine | 49 bugs, about a dozen of them caused by fixes |
 | [More checks of 0.5](more-checks-of-0.5.md) | The same for the fixes of slow hosts, failovers and time | 37 more, a third of them caused by those fixes |

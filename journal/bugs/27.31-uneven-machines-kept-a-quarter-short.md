@@ -11,3 +11,5 @@
 **Why it was missed.** The simulated tests had four to six hosts, and one fault at a time.
 
 **The tests** are `NoisyFleet`, `OneThatIsSlowNowAndThenDoesNotLeaveItsDatabasesShortForLong`, `ItsTimeAsideAddsUpUntilItIsReplaced` and `CommonDragTest`.
+
+**What is left.** On [1,200 real hosts](../where-the-time-goes-0.7.md), 1.3 to 6.5% of the databases were still a copy short, and 34 were handed over each second.
