@@ -30,4 +30,4 @@ These runs shared a machine of 32 cores with other work. The test's own limit is
 
 **Tests.** `BusyHeirs.ReplayWithoutWaitingForTurnsOfTheirLoops`, which failed on 9 of its 10 seeds before the fix, and `UnflushedFailover.*`.
 A first test timed the whole failover on loops that were never idle, against 0.5 s. That measured the election more than the replay: with the fix it took 0.32 to 0.74 s over 20 seeds, and passed by the luck of its own.
-So did a bound of 0.12 s on each seed, which 1 of 160 runs exceeded. The test now holds nine of the ten to that, and five to 0.065 s.
+So did a bound of 0.12 s on each seed, which 1 of 160 runs exceeded. The test now holds nine of the ten to that, and their mean to 0.06 s.

@@ -158,6 +158,7 @@ TEST_F(FleetSize, NorItsWordThatANodeIsSilent) {
 }
 
 TEST_F(FleetSize, ASurveyAsksEachNodeItselfWhileSomeMayRunVersion06) {
+  desk.network().conditions().handshake_cost = 30ms;
   const std::string key = catalog::layout::kFormat;
   world.consensus().Swap({key, world.consensus().Get(key)},
                          {{key, catalog::layout::ToValue(Format::kV6)}});

@@ -76,12 +76,15 @@ struct BusyHeir : UnflushedFailover {
 TEST(BusyHeirs, ReplayWithoutWaitingForTurnsOfTheirLoops) {
   constexpr int kSeeds = 10;
   Duration sum{};
+  int slow = 0;
   for (int seed = 1; seed <= kSeeds; ++seed) {
     BusyHeir heir(seed);
     heir.TestBody();
     sum += heir.replayed_in;
+    if (heir.replayed_in >= 120ms) ++slow;
   }
   EXPECT_LT(ToSeconds(sum / kSeeds), 0.06);
+  EXPECT_LE(slow, 1);
 }
 
 TEST_F(UnflushedFailover, TakesUnderHalfASecond) {
