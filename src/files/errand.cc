@@ -17,6 +17,10 @@ constexpr std::size_t kPiecesPerRead = 2;
 // Enough that the pace is never idle between two jobs, and too little to make one late.
 constexpr Duration kComfortableBacklog = 5s;
 
+// A job that goes only as fast as it must ends about when it is due, and often just after. It is
+// late, and has the disk to itself, only once it is this far behind.
+constexpr Duration kMostOverrun = 1s;
+
 // Only another program can have taken a job's room. A try that fails fills the disk for nothing.
 constexpr Duration kGambleEvery = 20s;
 
@@ -56,6 +60,7 @@ void Errand::Restart() {
 
 void Errand::Hasten(Duration within) {
   const Uptime now = errands_.runtime_.Now();
+  if (within == 0s) terms_.within = within;  // Even if it is overdue: what follows it must hurry.
   if (now + within >= due_) return;
   terms_.within = within;
   due_ = now + within;
@@ -119,7 +124,10 @@ Task<Result<>> Errand::TurnToWrite(std::size_t bytes) {
 
 Task<> Errand::Turn(Duration base_time) {
   ++turns_;
-  if (terms_.purpose == Purpose::kJob && terms_.within == 0s) errands_.pace_.OnLateJob();
+  if (terms_.purpose == Purpose::kJob) {
+    if (errands_.runtime_.Now() - due_ > kMostOverrun) Hurry();
+    if (terms_.within == 0s) errands_.pace_.OnLateJob();
+  }
   const Duration work = std::max({work_left_, base_time, Duration(1)});
   work_left_ = work - base_time;
   if (!paced()) co_return errands_.pace_.OnUnpaced(base_time, terms_.priority);

@@ -44,7 +44,11 @@ Task<Result<WrittenFile>> FileWriter::Finish() {
   NEAP_CO_TRY(co_await folder_.Name(draft_, size_bytes_));
   draft_->file->terms_ = errand_->terms();
   draft_->file->made_at_ = folder_.runtime().Now();
-  if (errand_->time_left() == Duration::zero()) draft_->file->terms_.within = {};
+  // A job that is late says so in its terms. Followers would take a small overrun for that.
+  const bool pressing = errand_->terms().purpose == Purpose::kJob
+                            ? folder_.errands().space().low()
+                            : errand_->time_left() == Duration::zero();
+  if (pressing) draft_->file->terms_.within = {};
   co_return WrittenFile{draft_->file, info()};
 }
 

@@ -120,6 +120,25 @@ TEST_F(ErrandTest, OneThatStallsHoldsUpNoOtherAndIsStillOnTime) {
   EXPECT_NEAR(world_.Run(Do(stalled)), 6 - easy_s_, 0.1);
 }
 
+TEST_F(ErrandTest, AJobHasTheDiskToItselfOnlyOnceItIsWellOverdue) {
+  StartTenants();
+  const ErrandRef job = Begin(1s, kSmallPieceBytes);
+  world_.RunFor(1500ms);
+  world_.Run(Do(job));
+  EXPECT_TRUE(errands_->pace().spares_disk());
+  world_.RunFor(1s);
+  world_.Run(Do(job));
+  EXPECT_FALSE(errands_->pace().spares_disk());
+  EXPECT_EQ(job->terms().within, 0s);
+}
+
+TEST_F(ErrandTest, OneThatIsHurriedWhenJustOverdueSaysSoInItsTerms) {
+  const ErrandRef job = Begin(1s, kSmallPieceBytes);
+  world_.RunFor(1500ms);
+  job->Hurry();
+  EXPECT_EQ(job->terms().within, 0s);
+}
+
 TEST_F(ErrandTest, ThePaceKeepsUpWithTenantsWrites) {
   StartTenants(kKiB);
   EXPECT_LT(world_.Run(Do(Begin(1h, kMiB))), 0.5);

@@ -194,5 +194,23 @@ TEST(SlowFollower, MakesNoRewriteLate) {
   EXPECT_LT(LatenessBesideASlowFollower(900ms), schedule::Allowance(Cluster::kInterval));
 }
 
+// Bug 32.140. Each rewrite here starts in time, and takes a little longer than its 80 ms.
+TEST(Crowded, RewritesThatAreOnlyJustLateDoNotTakeTheDiskFromTenants) {
+  Cluster cluster;
+  sim::World& world = cluster.world();
+  cluster.Fill(0, 100, "kept");
+  world.RunFor(3 * Cluster::kInterval);
+  cluster.machine(0).disk().conditions().sync_latency = {45ms, 45ms};
+  const Instant began = world.WallTime();
+  while (world.WallTime() < began + 3 * Cluster::kInterval) {
+    ASSERT_EQ(cluster.Do(0, {"SET", "key-0", fmt::format("{}", world.random().Next())}), "OK");
+    world.RunFor(100ms);
+    for (std::size_t host = 0; host < 3; ++host)
+      ASSERT_TRUE(cluster.replica(host).context().files.errands().pace().spares_disk()) << host;
+  }
+  EXPECT_GT(*engine::PurgedThrough(cluster.replica(2).store().history().manifest()),
+            world.WallTime() - Cluster::kPurgeBound);
+}
+
 }  // namespace
 }  // namespace neap::host
