@@ -188,6 +188,22 @@ Failure GapInMarks(std::string_view name, Instant at, MarkName last) {
               FormatTime(at), FormatMoment(last.moment));
 }
 
+// A copy takes its slots from its snapshot, and no log takes any away. So the log can't stand in
+// for the snapshot that follows a split.
+Result<> CheckNoneCrossesASplit(const Vault& vault, std::string_view name, const Routes& routes) {
+  std::size_t total = 0;
+  const Route* crossing = &routes.partitions.front();
+  for (const Route& route : routes.partitions) {
+    const std::size_t slots = CountSlots(route.snapshot.image.manifest, route.snapshot.record);
+    total += slots;
+    if (slots != route.slots) crossing = &route;
+  }
+  if (total == kHashSlots) return {};
+  if (!crossing->passed_over.empty()) return Fail(ErrorKind::kDamaged, "{}", crossing->passed_over);
+  return Fail(ErrorKind::kDamaged, "the snapshot that follows a split of '{}' is missing from {}",
+              name, vault.UrlOf(crossing->db));
+}
+
 Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view name, MarkName chosen,
                                 const MarkName* next, std::optional<Instant> at,
                                 const Snapshots& unusable) {
@@ -222,6 +238,7 @@ Task<Result<Routes>> FindMarked(const Vault& vault, DbId db, std::string_view na
     co_return GapInMarks(name, at.value_or(least), chosen);
   };
   NEAP_CO_TRY(co_await ForEach(mark.partitions.size(), catalog::kPartitionsAtOnce, find));
+  NEAP_CO_TRY(CheckNoneCrossesASplit(vault, name, routes));
   co_return routes;
 }
 

@@ -377,5 +377,43 @@ TEST_P(HarmedArchiveOfALostSite, LeadsPastAPartitionsSnapshotToo) {
   EXPECT_EQ(rig.Do(3, {"GET", "count"}), "3");
 }
 
+// Bug 32.162. All of that kind that the first partition has uploaded since a split is harmed.
+struct HarmedSplitOfALostSite : testing::TestWithParam<std::tuple<Harm, std::uint32_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(, HarmedSplitOfALostSite,
+                         testing::Combine(testing::Values(Harm{"file"}, Harm{"file", true},
+                                                          Harm{"snapshot"}, Harm{"snapshot", true}),
+                                          testing::Values(1U, 2U)));
+
+TEST_P(HarmedSplitOfALostSite, GivesTheLastMomentBeforeIt) {
+  const auto& [harm, partitions] = GetParam();
+  std::map<std::string, Bytes> objects;
+  {
+    Chain lost(partitions);
+    lost.Fill(3, Rig::kKeys, "second");
+    lost.Increment();
+    const std::vector<std::string> spared = lost.Objects(harm.kind);
+    lost.Must(admin::ChangePartitions(lost.admin(), "acme", {.count = 2 * partitions}));
+    lost.Increment();
+    lost.world().RunFor(5min);
+    for (const std::string& name : lost.Objects(harm.kind)) {
+      if (std::ranges::count(spared, name) == 0)
+        harm.lost ? lost.bucket.Lose(name) : lost.bucket.Damage(name);
+    }
+    objects = lost.bucket.objects;
+  }
+  Rig rig;
+  rig.bucket.objects = objects;
+  rig.Must(admin::DropDatabase(rig.admin(), Rig::kDb));
+  const admin::SiteRestore request{.store = {"s3://bucket"}, .key = Rig::kKey, .accept_loss = true};
+  const auto restored = rig.Must(admin::RestoreSite(rig.admin(), rig.StoresOf(rig.desk()), request))
+                            .databases.at("acme");
+  ASSERT_TRUE(restored.moment) << restored.moment.error().message;
+  EXPECT_THAT(restored.caution, HasSubstr(harm.kind));
+  EXPECT_THAT(restored.caution, HasSubstr(harm.lost ? "is missing" : "is damaged"));
+  rig.ExpectFilled(3, Rig::kKeys, "second");
+  EXPECT_EQ(rig.Do(3, {"GET", "count"}), "4");
+}
+
 }  // namespace
 }  // namespace neap::archive
