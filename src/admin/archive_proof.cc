@@ -4,13 +4,12 @@
 
 #include "admin/archive_restore.h"
 #include "admin/archiving.h"
-#include "admin/clocks.h"
+#include "admin/ending.h"
 #include "admin/upgrade.h"
 #include "admin/waiting.h"
 #include "archive/window.h"
 #include "catalog/partition_records.h"
 #include "catalog/replacing.h"
-#include "control/partition_keeper.h"
 
 namespace neap::admin {
 namespace {
@@ -104,17 +103,17 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
   NEAP_CO_TRY(co_await stop(0));
   NEAP_CO_TRY(
       co_await ForEachPartition(all.size() - 1, [&](std::size_t i) { return stop(i + 1); }));
-  const Result<Instant> now = co_await CommonTime(cluster);
+  const Ending ending = co_await Ending::Prepare(cluster);
   NEAP_CO_TRY(co_await ArchivePresent(cluster, first, kHeldTry));
   NEAP_CO_LET(const Partitions later, co_await ReadAll(cluster, first));
   const auto epoch = [](const Database& one) { return one.config.epoch; };
   if (!std::ranges::equal(later, all, {}, epoch, epoch))
     co_return NotYet("a primary of {} has changed", all.front().name);
+  NEAP_CO_TRY(CheckNoErasureWaits(later));
   NEAP_CO_TRY(co_await cluster.catalog().Update(first, [&](Database& record) -> Result<> {
     if (record.dropped) return {};
     if (!IsStoppedBy(record, caller)) return NotYet("{} has gone on taking writes", record.name);
-    if (now && !record.archiving.state.off_since) record.archiving.state.off_since = *now;
-    control::MarkDropped(record, cluster.runtime().WallTime());
+    ending.Apply(record);
     return {};
   }));
   co_return {};
@@ -123,6 +122,7 @@ Task<Result<>> StopAndDrop(Cluster& cluster, Partitions all, std::uint64_t calle
 Task<Result<>> TryToDrop(Cluster& cluster, DbId first, Duration patience) {
   NEAP_CO_LET(Partitions all, co_await cluster.Persevere([&] { return ReadAll(cluster, first); }));
   if (all.front().dropped) co_return {};
+  NEAP_CO_TRY(CheckNoErasureWaits(all));
   // No writer waits for a store that is down, nor for the snapshot that an erasure leaves.
   NEAP_CO_TRY(co_await ArchivePresent(cluster, first, patience));
   const std::uint64_t caller = cluster.runtime().random().Next();
@@ -169,6 +169,11 @@ Task<Result<Instant>> ProofOfPresent::Try() {
   Result<> whole = routes.map([](const archive::Routes&) {});
   if (routes && (routes->short_of_it || routes->moment != present))
     whole = Fail(ErrorKind::kDamaged, "the newest object is missing from {}", vault_.Url());
+  // The earlier snapshot of such a route leaves the window sooner than the present does.
+  for (std::size_t i = 0; whole && i < routes->partitions.size(); ++i) {
+    if (const std::string& damage = routes->partitions[i].passed_over; !damage.empty())
+      whole = Fail(ErrorKind::kDamaged, "{}", damage);
+  }
   if (whole) whole = co_await read_back_.Check(*routes);
   if (whole) co_return present;
   const Error& error = whole.error();
@@ -179,6 +184,17 @@ Task<Result<Instant>> ProofOfPresent::Try() {
     co_return NotYet("its present must be uploaded again: {}", error.message);
   co_return Fail(ErrorKind::kInvalid, "'{}' was not rewound, since that could not be undone: {}",
                  first_.name, error.message);
+}
+
+Result<> CheckNoErasureWaits(std::span<const Database> partitions) {
+  const Database& first = partitions.front();
+  for (const Database& one : partitions) {
+    const bool unasked = first.partition && one.partition &&
+                         one.partition->archive_purges < first.partition->archive_purges;
+    if (!one.dropped && (unasked || one.archiving.awaits_purge()))
+      return NotYet("a `db purge --archive` of {} has yet to finish", first.name);
+  }
+  return {};
 }
 
 Result<> CheckHostsCanReadBack(Cluster& cluster, const Database& record) {

@@ -22,6 +22,7 @@ using catalog::Database;
 // Writes are held from the last that is archived until the drop, so that none is in neither place.
 // The records stop new writes, on any primary and for any time. The hold is for those under way.
 constexpr Duration kHold = archive::HoldWrites::kLongest;
+constexpr Duration kStoringPause = 5ms;
 
 bool IsStoppedBy(const Database& record, std::uint64_t caller) {
   return std::ranges::count(record.archiving.stopped_by, caller) > 0;
@@ -153,6 +154,7 @@ class Rewinding {
     NEAP_CO_TRY(co_await undo_.Try());
     NEAP_CO_LET(forerunners_, co_await ReadForerunners(cluster_.catalog(), first));
     NEAP_CO_LET(const Partitions all, co_await Spread(cluster_, std::move(first)));
+    NEAP_CO_TRY(CheckNoErasureWaits(all));
     const std::uint64_t caller = cluster_.runtime().random().Next();
     Result<> decided =
         co_await io::WithTimeout(cluster_.runtime(), kHold * 4 / 5, HoldAndDrop(all, caller, copy));
@@ -187,6 +189,7 @@ class Rewinding {
       NEAP_CO_TRY(co_await cluster_.Call(all[i].config.primary, hold));
       co_return {};
     }));
+    const Uptime stopped = cluster_.runtime().Now();
     NEAP_CO_LET(const Instant present, co_await undo_.Try());
     NEAP_CO_LET(const Partitions now, co_await control::AlignPartitions(
                                           cluster_.runtime(), cluster_.catalog(), original_.id));
@@ -195,6 +198,7 @@ class Rewinding {
       co_return NotYet("a primary of {} has changed", original_.name);
     if (!std::ranges::all_of(now, [=](const Database& one) { return IsStoppedBy(one, caller); }))
       co_return NotYet("{} has gone on taking writes", original_.name);
+    NEAP_CO_TRY(CheckNoErasureWaits(now));
     const Database& first = now.front();
     NEAP_CO_TRY(StillThere(first));
     const auto check = [&](const Database& replacement) -> Result<> {
@@ -212,8 +216,20 @@ class Rewinding {
     dropped.archiving.replaced_by = copy;
     if (cluster_.runtime().format() < Format::kV7)
       co_return co_await SwapWhile(cluster_.catalog(), first, std::move(dropped), copy, check);
+    NEAP_CO_TRY(co_await AwaitStopStored(all.front()));
     NEAP_CO_TRY(co_await StoreClaim(copy, dropped, check));
+    dropped.archiving.kept_from = present + (cluster_.runtime().Now() - stopped);
     co_return co_await SwapForClaimant(cluster_.catalog(), first, std::move(dropped), copy, check);
+  }
+
+  // A rebuild that lets the original go on tells by the stop that it may be undoing the swap.
+  Task<Result<>> AwaitStopStored(Database stopped) {
+    for (;; co_await io::Sleep(cluster_.runtime(), kStoringPause)) {
+      NEAP_CO_LET(const auto reports,
+                  co_await cluster_.Call(stopped.config.primary,
+                                         host::DescribeReplicas{{stopped.id}, true}));
+      if (!reports.empty() && reports.front().HasStored(stopped.version)) co_return {};
+    }
   }
 
   // The original's hosts forget it as soon as they hear of its drop, so the copy's must know first.

@@ -73,7 +73,10 @@ Strays::Decided Strays::WasDecided(const DatabaseView& copy, bool all_heard) con
   // are silent now.
   const Decided by_mark = all_heard ? kYes : kNo;
   if (original == survey_.databases.end()) {
-    if (succeeded_.contains(*own.replaces)) return kNo;
+    // Or it has been dropped since.
+    if (succeeded_.contains(*own.replaces) ||
+        HasMissed(survey_, copy.record.id, Order::kRewindUndone))
+      return kNo;
     return WasWon(*own.claim) ? by_mark : kInDoubt;
   }
   if (original->record.dropped) return by_tombstone(original->record);
@@ -167,9 +170,10 @@ bool Strays::ParentAwaits(const catalog::Database& child) const {
   if (!id) return false;
   const auto parent =
       std::ranges::find(survey_.databases, *id, [](const auto& view) { return view.record.id; });
+  // A rebuild may have put the parent back as the ordinary database that it was before.
   return parent != survey_.databases.end() && !parent->record.dropped &&
-         parent->record.settings.first_slots.value_or(SlotSet{}).Includes(
-             child.settings.first_slots.value_or(SlotSet::All())) &&
+         parent->record.settings.first_slots.value_or(SlotSet::All())
+             .Includes(child.settings.first_slots.value_or(SlotSet::All())) &&
          (parent->in_catalog || Judge(*parent).kind != kDisowned);
 }
 

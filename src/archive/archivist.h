@@ -25,11 +25,16 @@ class Archivist {
   [[nodiscard]] Writers& shared() { return shared_; }
   // Fails if the cluster has no archive.
   [[nodiscard]] Result<Vault> OpenVault();
+  // From the controller.
+  void OnDropped(const catalog::Database& record);
 
  private:
   Task<> Run();
   void Review(const Vault& vault);
   void ReviewReplicas();
+  Task<> AwaitReview(Duration tick);
+  void ShipLargest();
+  void BoundKeptLog();
   Task<> NoteEnd(Vault vault, catalog::Database record);
   Task<> EndAbandonedStops();
   Task<Result<>> FinishRewind(DbId original);
@@ -58,6 +63,7 @@ class Archivist {
   std::optional<Janitor> janitor_;
   Uptime next_look_at_rewinds_;
   Scope rewinding_;
+  Scope erasing_;
   Scope scope_;
 };
 

@@ -23,6 +23,9 @@ constexpr Duration kShortestUsagePause = 5s;
 constexpr Duration kBalanceEvery = 10min;
 // A rebuild that has put nothing back for this long has ended.
 constexpr Duration kRebuildPause = 10s;
+// Thousands are created one primary after another, so the fleet looks uneven until the last. A
+// trickle of creations holds nothing up.
+constexpr Duration kPausePerCreation = 20ms;
 constexpr Duration kUsageLimit = 5s;
 // Long enough for a restart, which unblocks writes sooner than a copy would.
 constexpr Duration kUnblockAfter = 5s;
@@ -64,8 +67,12 @@ HostIndex TargetOf(const HostList& before, const HostList& after) {
 }  // namespace
 
 Steward::Steward(io::Runtime& runtime, rpc::Dialer& dialer, catalog::Catalog& catalog,
-                 catalog::Directory& directory)
-    : runtime_(runtime), dialer_(dialer), catalog_(catalog), directory_(directory) {
+                 catalog::Directory& directory, OnDropped on_dropped)
+    : runtime_(runtime),
+      dialer_(dialer),
+      catalog_(catalog),
+      directory_(directory),
+      on_dropped_(std::move(on_dropped)) {
   scope_.Spawn(catalog_.FollowAll([this](DbId id, const auto* record) { OnDatabase(id, record); },
                                   [this] { listed_ = true; }));
   scope_.Spawn(FollowNodes());
@@ -78,11 +85,14 @@ void Steward::OnDatabase(DbId id, const catalog::Database* record) {
   if (record == nullptr) {
     map_.Erase(id);
   } else {
-    if (listed_ && !record->dropped && record->version > catalog::kLeap &&
-        !map_.databases().contains(id))
-      rebuilt_by_ = runtime_.Now() + kRebuildPause;
+    if (listed_ && !record->dropped && !map_.databases().contains(id)) {
+      const Uptime now = runtime_.Now();
+      const Duration pause = record->version > catalog::kLeap ? kRebuildPause : kPausePerCreation;
+      rebuilt_by_ = std::min(std::max(rebuilt_by_, now) + pause, now + kRebuildPause);
+    }
     map_.Set(*record);
     partitions_.OnDatabase(*record);
+    if (record->dropped && on_dropped_) on_dropped_(*record);
     if (record->partition && listed_) changed_wholes_.insert(record->partition->first);
     if (record->wanted.size() == 1) singles_.insert(id);
     if (!record->dropped) {
@@ -230,14 +240,20 @@ Task<> Steward::WatchWhileDeaf(catalog::Node host) {
 Task<> Steward::RecordLastPurges(NodeName host) {
   // As of now: soon it may be replaced, and the others purge on without it.
   std::map<DbId, Instant> times;
+  std::map<DbId, Instant> noted;
   const HostIndex index = map_.Index(host);
-  for (const DbId id : map_.hosts()[index].databases)
+  for (const DbId id : map_.hosts()[index].databases) {
     times[id] = map_.databases().at(id).purged_through;
+    noted[id] = map_.databases().at(id).noted_through;
+  }
   // Failovers go first: they swap the same records.
   co_await io::Sleep(runtime_, kUnblockAfter);
   for (const auto& [id, reached] : times) {
     if (!away_since_.contains(host)) break;
     const auto raise = [&](catalog::Database& record) -> Result<> {
+      // It may have been back meanwhile, on an older disk.
+      const auto seen = map_.databases().find(id);
+      if (seen == map_.databases().end() || seen->second.noted_through < noted.at(id)) return {};
       for (catalog::Holder& holder : record.holders) {
         if (holder.host == host) holder.purged_through = std::max(holder.purged_through, reached);
       }

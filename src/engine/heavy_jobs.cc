@@ -10,14 +10,22 @@ namespace {
 
 // Two that are being read, and four pieces of output that wait to be written.
 constexpr std::size_t kSectionsHeld = 6;
+// What any job's reads and output hold while they wait for a slow disk.
+constexpr std::size_t kLightJobBytes = 16 * kMiB;
 constexpr Duration kReviewPause = 500ms;
 
 }  // namespace
 
+bool HeavyJobs::Counts(const pool::Job& job, std::uint64_t section_bytes) const {
+  return section_bytes > kLightBytes ||
+         (budget_bytes_ < kBudgetBytes && job.InputBytes() > kLightBytes);
+}
+
 HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, files::Errands& errands,
                         const pool::Job& job, std::uint64_t section_bytes)
     : Claim(jobs, runtime, job.claim,
-            std::min({kSectionsHeld * section_bytes, 2 * job.InputBytes(), kBudgetBytes / 2}),
+            std::min({section_bytes > kLightBytes ? kSectionsHeld * section_bytes : kLightJobBytes,
+                      2 * job.InputBytes(), kBudgetBytes / 2, jobs.budget_bytes_}),
             [&errands, db = job.claim.tenant](Duration within) { errands.Hasten(db, within); }) {}
 
 HeavyJobs::Claim::Claim(HeavyJobs& jobs, io::Runtime& runtime, const schedule::Claim& terms,
@@ -45,7 +53,7 @@ bool HeavyJobs::Claim::Fits() const {
   for (const auto& [due, other] : jobs_.claims_) {
     ahead = ahead && other != this;
     if (other->terms_.share == terms_.share && (ahead || other->granted_)) bytes += other->bytes_;
-    if (bytes > kBudgetBytes) return false;
+    if (bytes > jobs_.budget_bytes_) return false;
   }
   return true;
 }

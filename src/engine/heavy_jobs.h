@@ -23,6 +23,9 @@ class HeavyJobs {
   // For merges, and as much again for rewrites, so that writers never wait for a long rewrite.
   static constexpr std::size_t kBudgetBytes = 192 * kMiB;
 
+  // However small it is, one merge and one rewrite may run.
+  explicit HeavyJobs(std::size_t budget_bytes = kBudgetBytes) : budget_bytes_(budget_bytes) {}
+
   class Claim {
    public:
     using Hasten = std::function<void(Duration within)>;
@@ -52,13 +55,15 @@ class HeavyJobs {
     std::multimap<Uptime, Claim*>::iterator place_;
   };
 
-  // A job with no larger section claims nothing.
+  // A job with no larger section claims nothing, unless the budget has had to be cut.
   static constexpr std::uint64_t kLightBytes = kMiB;
+  [[nodiscard]] bool Counts(const pool::Job& job, std::uint64_t section_bytes) const;
 
   // For a shard, on its `loop`, before any claim. Both last until the loops are stopped.
   void Join(io::Loop& loop, HeavyJobs& main);
 
  private:
+  std::size_t budget_bytes_;
   io::Loop* loop_ = nullptr;
   HeavyJobs* main_ = nullptr;             // Only the main loop may use it.
   std::multimap<Uptime, Claim*> claims_;  // By deadline.

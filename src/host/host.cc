@@ -10,6 +10,7 @@
 #include "base/rare.h"
 #include "base/version.h"
 #include "catalog/old_format.h"
+#include "host/finding/deputy.h"
 #include "host/finding/leaps.h"
 #include "host/old_only_replicas.h"
 #include "host/reports/figures.h"
@@ -96,6 +97,8 @@ Task<Result<>> Host::Enlist() {
   co_await enlistment_.Register(directory_copy_.Recall(options_.self.name));
   controller_.emplace(runtime_, network_, catalog_, directory_, options_.self.name)
       .Attend(handlers_);
+  controller_->TellOfDrops(
+      [this](const catalog::Database& record) { shards_.main().archivist().OnDropped(record); });
   CheckListed(handlers_);
   CheckListed(replicas_.context().links.handlers());
   co_return Failure(co_await enlistment_.Keep());
@@ -151,6 +154,7 @@ void Host::ServePeers() {
         *either, [this] { return wardens_.Usage(); },
         [this] { return wardens_.CheckWorthKeeping(); });
   }
+  ServeAsDeputy(handlers_, runtime_, network_, directory_);
   handlers_.On<DescribeHost>([this](rpc::Channel&, DescribeHost) -> Task<Result<HostReport>> {
     co_return co_await Report();
   });

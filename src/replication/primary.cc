@@ -10,6 +10,7 @@
 #include "replication/dating.h"
 #include "replication/fitness.h"
 #include "replication/replay.h"
+#include "replication/replicas.h"
 #include "replication/timing.h"
 
 namespace neap::replication {
@@ -25,6 +26,20 @@ bool OwesArchive(Store& store, Uptime now) {
   const RecentLog::Kept* const kept = store.recent().oldest();
   return kept != nullptr && now - kept->since < kShippingLimit &&
          kept->entries[0].epoch < store.history().last().epoch;
+}
+
+// Whether the primaries that serve on this loop have logged more than that, and held it back.
+bool HasUnsent(const Context& context, std::size_t bytes) {
+  std::size_t held_bytes = 0;
+  for (const Context* folder : context.commons.folders) held_bytes += folder->memory_bytes;
+  if (held_bytes <= bytes) return false;
+  std::size_t unsent_bytes = 0;
+  for (const auto& [id, replica] : context.commons.shards.own_replicas().all()) {
+    if (replica->primary() == nullptr || !replica->primary()->serving()) continue;
+    const History& history = replica->store().history();
+    unsent_bytes += history.entries().BytesFrom(replica->store().persisted() - history.base());
+  }
+  return unsent_bytes > bytes;
 }
 
 // Before a catch-up, a memtable is flushed if it is this much of a full one.
@@ -129,6 +144,8 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
     if (clock_.times_told_ahead() > told_ahead) postdated = std::max(postdated, {clock_.told()});
 
     if (!timely) timely = co_await time.AskClocks();
+    // The commit first: the confirmation has nearly always come by then, so it is woken only once.
+    while (timely && store_.history().committed() < awaited) co_await committed_.Wait();
     while (mark && !confirmations_.Answered(*mark)) co_await confirmations_.advanced().Wait();
     if (!timely && !context_.links.ExpectsAnotherClock()) {
       co_return Fail(ErrorKind::kUnavailable,
@@ -140,7 +157,6 @@ Task<Result<>> Primary::Perform(Requests::Request& request, engine::Intent inten
       Rare<"replication: the clocks did not bear out a request's time">();
       continue;
     }
-    while (store_.history().committed() < awaited) co_await committed_.Wait();
     if (postdated) co_await io::Sleep(context_.runtime, clock_.WaitFor(*postdated));
     co_return ran.map([](LogIndex /*awaited*/) {});
   }
@@ -416,6 +432,25 @@ bool Primary::OutOfSlack() const {
     if (follower.short_of_space() && follower.condition().disk_spent) return true;
   }
   return context_.condition.disk_spent;
+}
+
+double Primary::CopiesPressure(std::size_t more_bytes) const {
+  const Pushback& pushback = context_.commons.pushback;
+  if (pushback.empty()) return 0;
+  const std::size_t bytes = store_.history().memory_bytes() + more_bytes;
+  const Uptime now = context_.runtime.Now();
+  double most = pushback.PressureOn(nullptr, bytes, now);
+  std::size_t least_limit_bytes = SIZE_MAX;
+  for (const Follower& follower : followers_) {
+    if (const rpc::Channel* const channel = follower.channel()) {
+      most = std::max(most, pushback.PressureOn(channel, bytes, now));
+      least_limit_bytes = std::min(least_limit_bytes, pushback.LimitOf(channel));
+    }
+  }
+  // A follower can't tell of what it has yet to be sent, and many such writes may come at once.
+  constexpr std::size_t kLargeBytes = kMiB;
+  if (most < 1 && more_bytes >= kLargeBytes && HasUnsent(context_, least_limit_bytes / 2)) return 1;
+  return most;
 }
 
 std::uint64_t Primary::CeilingBytes() const {

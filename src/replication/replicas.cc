@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/rare.h"
+#include "catalog/doubts.h"
 #include "catalog/layout.h"
 #include "catalog/splits.h"
 #include "files/headroom.h"
@@ -37,6 +38,12 @@ Context& Furnish(std::deque<Shelf>& shelves, Replicas& replicas, Commons& common
     shelves.emplace_back(replicas, commons, folder, shelves.size(), log_bytes);
   }
   return shelves.front().context();
+}
+
+// Whether the requests that a few peers hold could fill it at one stroke. A limit that the largest
+// values fill by themselves would only keep them waiting.
+bool IsSmall(const Replicas::Limits& limits) {
+  return limits.pressing_bytes >= 32 * kMiB && limits.pressing_bytes < kGiB;
 }
 
 std::vector<const Condition*> ConditionsOf(const std::deque<Shelf>& shelves) {
@@ -335,16 +342,20 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
   handlers.On<ForShard>([](rpc::Channel&, ForShard) {});  // It has brought its channel here.
   handlers.On<Introduce>([this](rpc::Channel& channel, Introduce told) -> Task<Result<rpc::Done>> {
     if (Session* const session = sessions_.Find(channel)) session->set_peer(std::move(told.name));
+    if (IsSmall(limits_) && context_.runtime.format() >= Format::kV7)
+      channel.Send(ShortOfMemory{{.limit_bytes = limits_.pressing_bytes}});
     co_return rpc::Done{};
   });
-  handlers.On<Attach>([this](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
-    Session* const session = sessions_.Find(channel);
-    if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
-    // This host may have been away, and another have had its name and address meanwhile.
-    context_.incarnation.Doubt();
-    NEAP_CO_LET(const auto replica, Require(attach.record.id));
-    co_return replica->OnAttach(*session, std::move(attach));
-  });
+  const auto doubts = std::make_shared<catalog::Doubts>(context_.runtime, context_.incarnation);
+  handlers.On<Attach>(
+      [this, doubts](rpc::Channel& channel, Attach attach) -> Task<Result<Attached>> {
+        Session* const session = sessions_.Find(channel);
+        if (session == nullptr) co_return Fail(ErrorKind::kUnavailable, "the session has ended");
+        // This host may have been away, and another have had its name and address meanwhile.
+        doubts->Raise();
+        NEAP_CO_LET(const auto replica, Require(attach.record.id));
+        co_return replica->OnAttach(*session, std::move(attach));
+      });
   handlers.On<Restore>([this](rpc::Channel&, Restore restore) -> Task<Result<rpc::Done>> {
     NEAP_CO_LET(const auto replica, Require(restore.record.id));
     NEAP_CO_TRY(replica->OnRestore(std::move(restore)));
@@ -352,9 +363,7 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
   });
   handlers.On<Append>([this](rpc::Channel& channel, Append append) {
     if (Replica* replica = Find(append.db)) replica->OnAppend(channel, std::move(append));
-    if (MemoryBytes() > limits_.memory_bytes && !relief_.pending()) {
-      relief_.Set(kTick, [this] { RelieveMemory(); });
-    }
+    WatchMemory();
   });
   handlers.On<Stock>([this](rpc::Channel&, Stock stock) -> Task<Result<Stocked>> {
     NEAP_CO_LET(const auto replica, Require(stock.db));
@@ -399,28 +408,14 @@ void Replicas::HandleAsFollower(rpc::Handlers& handlers) {
 void Replicas::HandleAsPrimary(rpc::Handlers& handlers) {
   handlers.On<Ack>([this](rpc::Channel& channel, Ack ack) {
     if (Primary* primary = PrimaryOf(ack.db)) primary->OnAck(channel, ack);
+    WatchMemory();
+  });
+  handlers.On<ShortOfMemory>([this](rpc::Channel& channel, ShortOfMemory told) {
+    commons_.pushback.Hear(&channel, told.fullness, context_.runtime.Now());
   });
   handlers.On<FlushSoon>([this](rpc::Channel&, FlushSoon asked) {
     if (Primary* primary = PrimaryOf(asked.db)) primary->FlushSoon();
   });
-}
-
-// Each primary keeps to its own host's budget, but many of them may have their followers here.
-void Replicas::RelieveMemory() {
-  const auto bytes = [](const Replica* replica) {
-    return replica->store().history().memory_bytes();
-  };
-  std::vector<Replica*> followers;
-  for (const auto& [id, replica] : replicas_) {
-    if (replica->following() != nullptr) followers.push_back(replica.get());
-  }
-  std::ranges::sort(followers, std::greater(), bytes);
-  std::size_t left_bytes = MemoryBytes();
-  for (Replica* replica : followers) {
-    if (left_bytes <= limits_.memory_bytes / 4 * 3) break;
-    left_bytes -= bytes(replica);
-    replica->FlushSoon();
-  }
 }
 
 }  // namespace neap::replication

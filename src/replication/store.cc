@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/rare.h"
+#include "base/spare_buffers.h"
 #include "purge/former_folders.h"
 #include "purge/holders.h"
 
@@ -17,6 +18,14 @@ bool EditsDecode(const std::vector<Entry>& entries) {
   return std::ranges::all_of(entries, [](const Entry& entry) {
     return !entry.is_edit || Decode<engine::Edit>(entry.body).has_value();
   });
+}
+
+void AppendRecord(std::string& bytes, const auto& record, std::size_t entry_bytes) {
+  // Growing by doubling would hold the entries three times over.
+  if (entry_bytes > 0) bytes.reserve(entry_bytes + (entry_bytes / 8) + kKiB);
+  Encoder encoder(bytes);
+  encoder.Put(kFormatVersion);
+  encoder.Put(record);
 }
 
 }  // namespace
@@ -73,6 +82,7 @@ void Store::OnOpened(std::vector<files::FileRef> files) {
   opened_beside_set_aside_ = context_.log.set_aside().any();
   persisted_ = durable_ = history_.last().index;
   results_.Reset(history_.last().index);
+  results_.Recall(history_);  // It may lead only after its log has been flushed.
   stored_version_ = record_.version;
   recent_.OnReplaced();
   holdings_.Need(NeededFiles());
@@ -235,15 +245,19 @@ void Store::Persist(LogIndex through) {
   if (data_from) context_.crowd.OnWrite(id(), context_.runtime.Now());
   persisted_ = through;
   changed_ = false;
-  Write(Serialize(suffix, entry_bytes), data_from);
+  std::string bytes = TakeSpareBuffer();
+  AppendRecord(bytes, suffix, entry_bytes);
+  Write(bytes, data_from);
+  GiveSpareBuffer(std::move(bytes));
 }
 
 void Store::Commit(LogIndex index, const std::function<void(const engine::Edit&)>& applied) {
   NEAP_CHECK(index <= persisted_);
   for (LogIndex next = history_.committed() + 1; next <= index; ++next) {
-    recent_.OnCommitted({history_.at(next).epoch, next});
-    if (!history_.at(next).is_edit) continue;
-    if (const std::optional<LogIndex> flushed = EditOf(history_.at(next)).flushed_index) {
+    const Entry& entry = history_.at(next);
+    recent_.OnCommitted({entry.epoch, next});
+    if (!entry.is_edit) continue;
+    if (const std::optional<LogIndex> flushed = EditOf(entry).flushed_index) {
       const auto& archive = context_.directory.settings().archive;
       const bool keeps = archive && !archive->state.off_since && !record_.archiving.state.off_since;
       recent_.OnFlush(*flushed, keeps ? std::optional(context_.runtime.Now()) : std::nullopt);
@@ -332,11 +346,7 @@ Task<Result<>> Store::Discard() {
 
 std::string Store::Serialize(const Record& record, std::size_t entry_bytes) {
   std::string bytes;
-  // Growing by doubling would hold the entries three times over.
-  if (entry_bytes > 0) bytes.reserve(entry_bytes + (entry_bytes / 8) + kKiB);
-  Encoder encoder(bytes);
-  encoder.Put(kFormatVersion);
-  encoder.Put(record);
+  AppendRecord(bytes, record, entry_bytes);
   return bytes;
 }
 

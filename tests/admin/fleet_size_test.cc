@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "admin/survey.h"
+#include "catalog/layout.h"
 #include "tests/admin/rig.h"
 
 namespace neap::admin {
@@ -36,6 +37,17 @@ class FleetSize : public testing::Test {
       lost % 2 == 0 ? fleet.machine(host).runtime().Pause() : fleet.machine(host).LosePower();
     }
     return lost;
+  }
+
+  // Hosts and workers.
+  std::size_t CountUp(Cluster& session) {
+    const Survey survey = world.Run(SurveyFleet(session));
+    EXPECT_TRUE(survey.databases.at(0).serving());
+    return std::ranges::count_if(survey.hosts,
+                                 [](const HostView& host) {
+                                   return host.report && host.report->name == host.node.name;
+                                 }) +
+           std::ranges::count_if(survey.workers, [](auto& one) { return one.stats.has_value(); });
   }
 
   host::Host& MakeController(std::size_t host) {
@@ -120,10 +132,37 @@ TEST_F(FleetSize, AHostThatIsSlowOrIsLostOnlyToItsLookoutsStillAnswers) {
 TEST_F(FleetSize, ACommandThatIsSlowToShakeHandsFindsEveryHostUp) {
   desk.network().conditions().handshake_cost = 30ms;
   Time([&](Cluster& session) {
-    const Survey survey = world.Run(SurveyFleet(session));
-    const auto up = [](const HostView& host) { return host.report.has_value(); };
-    EXPECT_EQ(std::ranges::count_if(survey.hosts, up), hosts);
+    const auto reports =
+        world.Run(session.CallAll(session.Names(catalog::Role::kHost), host::DescribeHost{}));
+    EXPECT_EQ(std::ranges::count_if(reports, [](auto& one) { return one.has_value(); }), hosts);
   });
+  EXPECT_EQ(desk.network().dials(), hosts);
+}
+
+TEST_F(FleetSize, ASurveyDialsOnlyAFewHosts) {
+  desk.network().conditions().handshake_cost = 30ms;
+  EXPECT_LT(Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); }), 2s);
+  EXPECT_LE(desk.network().dials() * desk.network().dials(), hosts + 1);
+}
+
+TEST_F(FleetSize, ASurveyTakesNoOldAnswerFromADeputy) {
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
+  const std::size_t lost = LoseAFifth();
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1 - lost); });
+}
+
+TEST_F(FleetSize, NorItsWordThatANodeIsSilent) {
+  for (std::size_t host = 3; host < 25; ++host) fleet.CutOff(host);
+  fleet.machine(30).network().conditions().latency = {400ms, 450ms};
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
+}
+
+TEST_F(FleetSize, ASurveyAsksEachNodeItselfWhileSomeMayRunVersion06) {
+  desk.network().conditions().handshake_cost = 30ms;
+  const std::string key = catalog::layout::kFormat;
+  world.consensus().Swap({key, world.consensus().Get(key)},
+                         {{key, catalog::layout::ToValue(Format::kV6)}});
+  Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
   EXPECT_EQ(desk.network().dials(), hosts + 1);
 }
 
@@ -135,16 +174,56 @@ TEST_F(FleetSize, ACommandAsksOneLookoutAboutASlowHost) {
   EXPECT_EQ(desk.network().dials(), 2);
 }
 
-TEST_F(FleetSize, CreatingManyDatabasesShouldNotDialEveryHost) {
+CreateRequest RequestFor(std::size_t count) {
   CreateRequest request;
-  while (request.names.size() < hosts)
+  while (request.names.size() < count)
     request.names.push_back(fmt::format("new-{}", request.names.size()));
+  return request;
+}
+
+// Bug 16.170.
+TEST_F(FleetSize, CreatingManyDatabasesDoesNotDialEveryHost) {
   Time([&](Cluster& session) {
     std::vector<Created> created;
-    EXPECT_TRUE(world.Run(CreateDatabases(session, request, created)));
+    EXPECT_TRUE(world.Run(CreateDatabases(session, RequestFor(hosts), created)));
+    EXPECT_EQ(created.size(), hosts);
+    for (const Created& one : created) EXPECT_EQ(one.record.config.in_sync.size(), 3);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(desk.network().dials(), hosts / 2) << "bug 16.170",
-                          "bug 16.170");
+  EXPECT_LT(desk.network().dials(), hosts / 2);
+}
+
+TEST_F(FleetSize, APrimaryIsGivenItsNewDatabasesTogether) {
+  desk.consensus().conditions().latency = {200ms, 200ms};
+  Time([&](Cluster& session) {
+    std::vector<Created> created;
+    EXPECT_TRUE(world.Run(CreateDatabases(session, RequestFor(8 * hosts), created)));
+    std::map<NodeName, Instant> first;
+    for (const Created& one : created) {
+      const auto [entry, is_new] = first.emplace(one.record.wanted.front(), one.record.created);
+      EXPECT_LT(abs(one.record.created - entry->second), 1s) << one.record.name;
+    }
+  });
+}
+
+TEST_F(FleetSize, AHostThatIsDrainedMeanwhileIsGivenNoMoreOfThem) {
+  desk.consensus().conditions().latency = {200ms, 200ms};
+  Time([&](Cluster& session) {
+    std::vector<Created> created;
+    Scope creating;
+    const Promise<Result<>> outcome;
+    creating.Spawn(Fulfil(CreateDatabases(session, RequestFor(8 * hosts), created), outcome));
+    ASSERT_TRUE(world.RunUntil([&] { return !created.empty(); }));
+    catalog::Catalog other(fleet.worker().runtime(), fleet.worker().consensus());
+    ASSERT_TRUE(world.Run(other.SetDraining("host-99", true)));
+    const Instant drained = desk.runtime().WallTime() + 100ms;
+    EXPECT_TRUE(world.Run(outcome.Get()));
+    for (const Created& one : created) {
+      if (one.record.created < drained) continue;
+      EXPECT_FALSE(Holds(one.record, "host-99")) << one.record.name;
+      // Nor has the controller taken a fleet that was half filled for an uneven one.
+      ASSERT_TRUE(one.record.former_holders.value().empty()) << one.record.name;
+    }
+  });
 }
 
 TEST_F(FleetSize, NorShouldTheController) {

@@ -27,8 +27,9 @@ void PrintTo(const Harm& harm, std::ostream* out) {
 
 // The present of acme is a snapshot, its files, and three segments.
 struct Chain : Rig {
-  Chain() {
+  explicit Chain(std::uint32_t partitions = 1) {
     RewriteSeldom();
+    if (partitions > 1) Must(admin::ChangePartitions(admin(), "acme", {.count = partitions}));
     Fill(3, kKeys, "first");
     NEAP_CHECK(TurnOn());
     Must(admin::SetArchive(admin(), {.keep = 1000h}));
@@ -353,9 +354,65 @@ TEST_P(HarmedArchiveOfALostSite, GivesTheLatestMomentThatIsWholeOnlyByConsent) {
   ASSERT_TRUE(accepted.moment) << accepted.moment.error().message;
   EXPECT_THAT(accepted.caution, HasSubstr(GetParam().lost ? "is missing" : "is damaged"));
   rig.ExpectFilled(3, Rig::kKeys, "first");
-  // Bug 31.162: the log leads past a damaged snapshot.
-  const std::map<std::string, std::string> left{{"file", "(nil)"}, {"log", "1"}, {"snapshot", "3"}};
+  // Bugs 31.162 and 32.1: the log leads past a damaged snapshot, and past a damaged file of one.
+  const std::map<std::string, std::string> left{{"file", "3"}, {"log", "1"}, {"snapshot", "3"}};
   EXPECT_EQ(rig.Do(3, {"GET", "count"}), left.at(GetParam().kind));
+}
+
+// Bugs 31.230 and 32.1.
+TEST_P(HarmedArchiveOfALostSite, LeadsPastAPartitionsSnapshotToo) {
+  if (GetParam().kind == "log") return;
+  std::map<std::string, Bytes> objects;
+  {
+    Chain lost(/*partitions=*/2);
+    lost.Inflict(GetParam());
+    objects = lost.bucket.objects;
+  }
+  Rig rig;
+  rig.bucket.objects = objects;
+  rig.Must(admin::DropDatabase(rig.admin(), Rig::kDb));
+  const admin::SiteRestore request{.store = {"s3://bucket"}, .key = Rig::kKey, .accept_loss = true};
+  rig.Must(admin::RestoreSite(rig.admin(), rig.StoresOf(rig.desk()), request));
+  rig.ExpectFilled(3, Rig::kKeys, "first");
+  EXPECT_EQ(rig.Do(3, {"GET", "count"}), "3");
+}
+
+// Bug 32.162. All of that kind that the first partition has uploaded since a split is harmed.
+struct HarmedSplitOfALostSite : testing::TestWithParam<std::tuple<Harm, std::uint32_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(, HarmedSplitOfALostSite,
+                         testing::Combine(testing::Values(Harm{"file"}, Harm{"file", true},
+                                                          Harm{"snapshot"}, Harm{"snapshot", true}),
+                                          testing::Values(1U, 2U)));
+
+TEST_P(HarmedSplitOfALostSite, GivesTheLastMomentBeforeIt) {
+  const auto& [harm, partitions] = GetParam();
+  std::map<std::string, Bytes> objects;
+  {
+    Chain lost(partitions);
+    lost.Fill(3, Rig::kKeys, "second");
+    lost.Increment();
+    const std::vector<std::string> spared = lost.Objects(harm.kind);
+    lost.Must(admin::ChangePartitions(lost.admin(), "acme", {.count = 2 * partitions}));
+    lost.Increment();
+    lost.world().RunFor(5min);
+    for (const std::string& name : lost.Objects(harm.kind)) {
+      if (std::ranges::count(spared, name) == 0)
+        harm.lost ? lost.bucket.Lose(name) : lost.bucket.Damage(name);
+    }
+    objects = lost.bucket.objects;
+  }
+  Rig rig;
+  rig.bucket.objects = objects;
+  rig.Must(admin::DropDatabase(rig.admin(), Rig::kDb));
+  const admin::SiteRestore request{.store = {"s3://bucket"}, .key = Rig::kKey, .accept_loss = true};
+  const auto restored = rig.Must(admin::RestoreSite(rig.admin(), rig.StoresOf(rig.desk()), request))
+                            .databases.at("acme");
+  ASSERT_TRUE(restored.moment) << restored.moment.error().message;
+  EXPECT_THAT(restored.caution, HasSubstr(harm.kind));
+  EXPECT_THAT(restored.caution, HasSubstr(harm.lost ? "is missing" : "is damaged"));
+  rig.ExpectFilled(3, Rig::kKeys, "second");
+  EXPECT_EQ(rig.Do(3, {"GET", "count"}), "4");
 }
 
 }  // namespace

@@ -1,13 +1,12 @@
 """Restores, drops and erasures beside a store that is damaged or slow."""
 
-import contextlib
 import os
 import subprocess
 import threading
 import time
 
 import resp
-from cluster import Cluster, PASSWORD, background, binary, parallel
+from cluster import Cluster, binary, parallel
 from open_bugs import CONTROL, open_bug
 from store import Store, caught_up, error
 
@@ -21,45 +20,6 @@ def start(c, *words):
         stderr=subprocess.STDOUT,
         text=True,
     )
-
-
-@open_bug("31.230", every_time=False)
-def test_a_site_with_partitions_is_not_restored_past_a_damaged_snapshot():
-    """The site is lost. The newest snapshot of one of two partitions has a flipped bit, beside
-    a sound older snapshot and a whole log. CONTROL=1 deletes that object instead. PARTS=1 has
-    no partitions."""
-    s, parts = (Store(), os.environ.get("PARTS", "2"))
-    with Cluster(interval="20m", workers=1) as c:
-        c.create("acme", flags=("--partitions", parts) if parts != "1" else ())
-        data = c.fill("acme", 300)
-        s.attach(c, "--every", "1s")
-        caught_up(c, "acme")
-        time.sleep(1)
-        data |= c.fill("acme", 10, prefix="a")
-        time.sleep(1.5)
-        c.neap("db", "purge", "acme", "--wait")
-        time.sleep(3)
-        caught_up(c, "acme")
-        data |= c.fill("acme", 500, prefix="b")
-        time.sleep(2.5)
-        caught_up(c, "acme")
-        c.kill(*c.names())
-        key = [k for k in s.objects if "/snapshot-" in k][-1]
-        body, tag = s.objects.pop(key)
-        if not CONTROL:
-            s.objects[key] = (body[:-1] + bytes([body[-1] ^ 1]), tag)
-        with Cluster(workers=1) as new:
-            done = new.neap(
-                "archive", "restore", "--all", "--accept-loss", "--from", *s.place(c), check=False
-            )
-            print(done.stdout, done.stderr)
-            assert not done.returncode, "--accept-loss restores nothing: " + done.stderr[-90:]
-            got = dict(zip(data, new.ask("acme", [("GET", k) for k in data])))
-            right = sum((got[k] == v for k, v in data.items()))
-            assert right == len(
-                data
-            ), f"--accept-loss gave {right} keys, though the store has all {len(data)}"
-            return f"{right} keys"
 
 
 @open_bug("31.231", every_time=False)
@@ -158,47 +118,3 @@ def test_a_mark_that_cannot_be_read_holds_up_an_erasure():
             " deleted data stay in the archive"
         )
         return "erased"
-
-
-@open_bug("31.233", every_time=False)
-def test_a_slow_drop_uses_up_a_short_keep():
-    """--keep 10s. The store is slow (SLOW s a put) only while the drop holds writers. The
-    dropped database is restored 4 s after the drop returned. CONTROL=1 has a fast store."""
-    s = Store()
-    with Cluster(interval="20m", workers=1) as c:
-        c.create("acme")
-        c.fill("acme", 100)
-        s.attach(c, "--keep", "10s")
-        caught_up(c, "acme", 100)
-        time.sleep(1)
-        last = [time.time()]
-
-        def write(stop):
-            with contextlib.suppress(*resp.FAILURES), c.connect("acme", timeout=30) as client:
-                while not stop.wait(0.005):
-                    client.call("SET", os.urandom(6).hex(), "v")
-                    last[0] = time.time()
-
-        def hook(m, k, b, a):
-            if m == "PUT" and "log" in k and (not CONTROL):
-                time.sleep(0.3)
-                if time.time() - last[0] > 0.25:
-                    time.sleep(float(os.environ.get("SLOW", 3)))
-            return a()
-
-        with background(write):
-            time.sleep(1)
-            s.hook = hook
-            t = time.time()
-            drop = c.json("db", "drop", "acme", "--yes", timeout=100)
-        s.hook = None
-        end = time.time()
-        print(f"the drop took {end - t:.1f} s, and held writers for {end - last[0]:.1f} s")
-        time.sleep(4)
-        d = c.neap(
-            "db", "restore", "back", "--from-archive", "acme", "--password", PASSWORD, check=False
-        )
-        assert not d.returncode or drop.get("caution"), (
-            "no caution, and 4 s after the drop: " + d.stderr[-150:]
-        )
-        return "restored " + d.stderr[-100:]

@@ -2,14 +2,18 @@
 #include "host/host.h"
 #include "host/custody/files_folder.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 #include <thread>
 
+#include "cli/serve/allocator.h"
 #include "cli/serve/host_metrics.h"
 #include "cli/serve/service.h"
 #include "cli/stores.h"
 #include "host/custody/absent_disk.h"
 #include "host/custody/vacancy.h"
+#include "host/memory_plan.h"
 #include "host/reports/figures.h"
 #include "os/credentials.h"
 #include "os/disk.h"
@@ -29,22 +33,33 @@ constexpr Duration kPrepareLimit = 1min;
 // With fewer, polling could use up a container's quota.
 constexpr std::size_t kLeastCoresToPoll = 4;
 
-host::Options OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
+Result<host::Options> OptionsFor(const NodeConfig& config, catalog::ClusterId cluster) {
   const std::size_t cores = config.cores.value_or(os::CoreCount());
-  return {.self = {.name = config.name,
-                   .zone = config.zone,
-                   .peer = config.peer,
-                   .client = config.client,
-                   .http = config.http},
-          .memory_bytes = config.memory_bytes.value_or(DefaultMemoryBytes(os::MemoryBytes())),
-          .cache_bytes = config.cache_bytes.value_or(DefaultCacheBytes(os::MemoryBytes())),
-          .open_file_limit = os::OpenFileLimit(),
-          .cluster = cluster,
-          .cores = cores,
-          .shards = static_cast<std::uint32_t>(std::min(config.shards, cores)),
-          .restless = config.restless,
-          .reads_by_lease = config.reads_by_lease,
-          .boot = os::BootId()};
+  const host::MemorySettings settings{os::MemoryBytes(), config.memory_bytes, config.cache_bytes,
+                                      static_cast<std::uint32_t>(std::min(config.shards, cores))};
+  NEAP_LET(const host::MemoryPlan plan, host::PlanMemory(settings));
+  if (plan.shards < settings.shards)
+    spdlog::warn("its memory has room for only {} of {} shards", plan.shards, settings.shards);
+  return host::Options{.self = {.name = config.name,
+                                .zone = config.zone,
+                                .peer = config.peer,
+                                .client = config.client,
+                                .http = config.http},
+                       .memory_bytes = plan.memory_bytes,
+                       .cache_bytes = plan.cache_bytes,
+                       .request_bytes = plan.request_bytes,
+                       .entry_bytes = plan.entry_bytes,
+                       .job_bytes = plan.job_bytes,
+                       .most_connections = plan.connections,
+                       .limit_bytes = settings.limit_bytes,
+                       .used_bytes = UsedMemoryBytes,
+                       .open_file_limit = os::OpenFileLimit(),
+                       .cluster = cluster,
+                       .cores = cores,
+                       .shards = plan.shards,
+                       .restless = config.restless,
+                       .reads_by_lease = config.reads_by_lease,
+                       .boot = os::BootId()};
 }
 
 struct Disks {
@@ -121,9 +136,11 @@ Result<Disks> OpenDisks(os::Runtime& runtime, const NodeConfig& config) {
     }
     if (ready) answering.push_back(path);
     auto disk = ready.and_then([&] {
-      return os::OpenDisk(
-          runtime, path, host::SignatureBytes,
-          os::Subfolder{host::kFilesFolder, host::kFilesPlace, host::kFilesReplaced});
+      std::vector<os::Subfolder> watched;
+      watched.reserve(host::kWatchedFolders.size());
+      for (const auto& one : host::kWatchedFolders)
+        watched.push_back({one.name, one.place, one.replaced});
+      return os::OpenDisk(runtime, path, host::SignatureBytes, std::move(watched));
     });
     const std::uint64_t place = disk ? os::PlaceOf(path) : 0;
     if (!disk && paths.size() > 1 && disk.error().kind == ErrorKind::kSystem) {
@@ -164,7 +181,7 @@ class HostService final : public Service {
     const redis::DeskCounters desks = co_await host_.CountDesks();
     co_return HostMetrics(report, census, desks, host_.busiest(),
                           host_.replicas().context().directory.settings(), catalog_reachable_,
-                          network_.dials());
+                          etcd_members_, network_.dials());
   }
 
  private:
@@ -175,14 +192,24 @@ class HostService final : public Service {
     const auto probe =
         co_await io::WithTimeout(context.runtime, kProbeLimit, context.catalog.Get(DbId{}));
     catalog_reachable_ = probe || probe.error().kind == ErrorKind::kNotFound;
+    // One host asks for all. A scrape does not wait for a member that hangs.
+    if (context.directory.controller() != context.self) {
+      etcd_members_.clear();
+    } else if (asking_.empty()) {
+      asking_.Spawn(AskMembers(context.catalog.consensus()));
+    }
   }
+
+  Task<> AskMembers(io::Consensus& etcd) { etcd_members_ = co_await etcd.Members(); }
 
   const os::Network& network_;
   Disks disks_;
   host::Host host_;
   Uptime next_probe_{};
   bool catalog_reachable_ = false;
+  std::vector<io::Consensus::Member> etcd_members_;
   bool accounted_ = false;
+  Scope asking_;
 };
 
 }  // namespace
@@ -193,7 +220,7 @@ Result<std::unique_ptr<Service>> MakeHost(os::Environment& environment, const No
     environment.runtime().AllowPolling();
   }
   NEAP_LET(const std::uint64_t id, os::ReadClusterId(config.access.credentials));
-  host::Options options = OptionsFor(config, catalog::ClusterId{id});
+  NEAP_LET(host::Options options, OptionsFor(config, catalog::ClusterId{id}));
   options.credentials = [&environment] { return environment.network().keyring().Report(); };
   for (const std::string& folder : config.given_up_folders) {
     NEAP_LET(options.given_up.emplace_back(), host::ParseFolderId(folder));

@@ -1,20 +1,23 @@
 // host/health/gait.h: notices that this host has become much slower than its peers, and steps it
-// aside.
+// aside: see aside.h.
 //
 // Every write waits for its slowest in-sync replica. A host's drag is what its disk, its processor
-// and its network add to that, beyond what they usually do. It counts as slow only while most of
-// the peers that it asks have next to none, so a fleet that is slow all over evicts nobody.
+// and its network add to that, beyond what is ordinary: what they usually do, or twice what its
+// peers' disks and processors and its own quickest round trips do, if that is less. It counts as
+// slow only while most of the peers that it asks have next to none, so a fleet that is slow all
+// over evicts nobody.
 //
 // What the host's own work explains is no drag, since the work would follow its databases. So the
 // processor is timed on a thread that has no other work. The disk and the network can only be timed
 // on loops, and are excused for how late those loops are, and for the bytes that they carry.
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
-#include "catalog/sidelines.h"
 #include "host/health/drag.h"
 #include "host/health/gauge.h"
 #include "host/routing/backlogs.h"
@@ -22,10 +25,12 @@
 
 namespace neap::host {
 
+class Aside;
+
 class Gait {
  public:
-  explicit Gait(replication::Replicas& replicas)
-      : replicas_(replicas), context_(replicas.context()), disks_(replicas.contexts().size()) {}
+  explicit Gait(replication::Replicas& replicas);
+  ~Gait();
 
   // It measures only while tenants are active, here or on a peer.
   void Start(rpc::Handlers& handlers);
@@ -37,7 +42,14 @@ class Gait {
 
  private:
   struct Peer {
+    // What its distance explains. A queue or losses may have been there since before it was first
+    // timed, but now and then a trip meets neither.
+    [[nodiscard]] Duration ordinary_trip() const {
+      return std::min(round_trip.usual(), 2 * quickest.value_or(0us));
+    }
+
     Gauge round_trip;
+    std::optional<Duration> quickest;    // It falls at once, and takes minutes to rise.
     std::optional<AskDrag::Reply> said;  // Absent if it has not answered lately.
     Uptime heard{};
     std::optional<Uptime> stalled_last;  // For long.
@@ -64,6 +76,7 @@ class Gait {
     Duration usual{};  // Of a commit, without any of them.
   };
 
+  [[nodiscard]] bool slow() const;
   [[nodiscard]] bool TenantsActive() const;
   [[nodiscard]] bool Measuring() const;
   [[nodiscard]] Duration Lateness() const;
@@ -84,12 +97,11 @@ class Gait {
   Task<> Ask(NodeName name, Peer& peer);
   void NoteTrip(Peer& peer, Duration trip);
   void Judge();
-  Task<> StandAside();
-  void SetAside(bool aside);
+  void SetConditions();
 
   replication::Replicas& replicas_;
   replication::Context& context_;
-  catalog::Sidelines sidelines_{context_.runtime, context_.catalog.consensus(), context_.self};
+  const std::unique_ptr<Aside> aside_;
 
   std::vector<Disk> disks_;  // By folder.
   Gauge processor_;
@@ -102,19 +114,10 @@ class Gait {
   Uptime wanted_until_{};
   Uptime trial_until_{};
 
-  bool slow_ = false;
-  bool aside_ = false;
   bool by_network_ = false;
-  // It has been as bad as silent, which gets a host evicted however many others have been.
-  bool grave_ = false;
   std::optional<Uptime> limping_since_;
   Uptime dragged_last_{};
-  Uptime limped_last_{};
-  Uptime aside_since_{};
-  Duration probation_{};
   std::string cause_;
-  Signal recovered_;
-  Scope standing_aside_;
   Scope scope_;
 };
 

@@ -11,7 +11,9 @@
 #include "feed/api.h"
 #include "host/api.h"
 #include "host/copies/barrier.h"
+#include "host/copies/shared_files.h"
 #include "host/copies/splits.h"
+#include "host/finding/deputy.h"
 #include "host/finding/relay.h"
 #include "host/finding/search.h"
 #include "host/health/drag.h"
@@ -25,6 +27,7 @@
 #include "host/routing/outcomes.h"
 #include "host/routing/router.h"
 #include "host/routing/stored_bytes.h"
+#include "replication/pushback.h"
 #include "replication/relayed_swap.h"
 
 namespace neap::host {
@@ -162,7 +165,8 @@ Table MakeTable() {
           MeasureReplica, SampleSlots, FindOutcome>(table, kAlone);
   ToOwner<archive::CatchUp, archive::CompareMark, archive::HoldWrites, archive::ReleaseWrites,
           feed::Relay, feed::Inquire, feed::Seal>(table, kAlone);
-  ToOwner<archive::Scrub, LimitShares::AskForRate, LimitShares::AskForRoom>(table, kAlone);
+  ToOwner<archive::Scrub, MendFiles, LimitShares::AskForRate, LimitShares::AskForRoom>(table,
+                                                                                       kAlone);
 
   ToAll<Forecast, ListSlices, ListClients, WatchTraffic, control::GetCpuUse,
         archive::DescribeArchived>(table);
@@ -170,14 +174,15 @@ Table MakeTable() {
   table[FindCursor::kType] = {.to = kShards, .about = NoneInParticular, .merge = TakeAny};
 
   ToOneLoop<DescribeHost, DescribeCluster, DescribeLoad, ListRewrites, ReviewRewrites, ListSheets,
-            ReadSheet, KeepSheet, HandOverSheets, AskDrag>(table, kMainLoop);
+            ReadSheet, KeepSheet, HandOverSheets, AskDrag, AskForMe>(table, kMainLoop);
   ToOneLoop<control::Ping, control::GetUsage, control::IsSilent, control::WhereIs,
             control::IsCutOff, control::HostIsHot, control::Tip>(table, kMainLoop);
 
   // These belong to their channel: a link, which is with one shard for good, or an export's.
   ToOneLoop<replication::Ping, replication::Pong, replication::Introduce, replication::Attach,
             replication::Append, replication::Ack, replication::Detach, replication::CouldLead,
-            replication::TakeOver, replication::FlushSoon>(table, kAnyLoop);
+            replication::TakeOver, replication::FlushSoon, replication::ShortOfMemory>(table,
+                                                                                       kAnyLoop);
   table[Router::forward_type()] = {kAnyLoop};
   table[0] = {kAnyLoop};  // See Handlers::AnswerAs.
   ToOneLoop<StillWaiting, Deserted, WatchWrites, Borrow, FindSealed>(table, kAnyLoop);
