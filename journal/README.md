@@ -97,6 +97,7 @@ The [manual](../README.md#manual) has the current ones.
 | [Many cores](cores.md) | Lend sockets to threads that read between the loop's turns, and shard nothing | Seven times the GETs on 8 cores; writes gain little |
 | [An end is an end](an-end-is-an-end.md) | No reply shows that a client is there, and a late write is judged by its keys | Closed clients undo nothing behind a load balancer |
 | [What a partition hands on](what-a-partition-hands-on.md) | Keep a block's messages in an outbox, and give a child the lines of blocked clients | No message is lost or reordered, for up to 29% of the rate of scripts that publish |
+| [A cheaper write](a-cheaper-write.md) | Smaller frames, prefetching, spare buffers and a ring for the slow log; no rounds, no huge pages | About a twelfth. The aim of twice Valkey is missed |
 
 ## Operating
 

@@ -20,6 +20,7 @@ constexpr Duration kDetour = 1s;
 
 // The root of their number leaves the command and each deputy as many handshakes.
 void Deputies::Appoint(std::size_t nodes_to_ask) {
+  if (use_ == Use::kNever) return;
   if (nodes_to_ask <= kMostAskedDirectly || cluster_.directory().format() < Format::kV7) return;
   hosts_ = cluster_.Names(catalog::Role::kHost);
   count_ = std::min(static_cast<std::size_t>(std::sqrt(cluster_.nodes().size())), hosts_.size());

@@ -15,7 +15,9 @@ namespace neap::admin {
 
 class Deputies {
  public:
-  explicit Deputies(Cluster& cluster) : cluster_(cluster) {}
+  enum class Use : bool { kNever, kForMany };
+
+  explicit Deputies(Cluster& cluster, Use use = Use::kForMany) : cluster_(cluster), use_(use) {}
 
   // Only if there are many to ask. Not while a call is under way.
   void Appoint(std::size_t nodes_to_ask);
@@ -41,6 +43,7 @@ class Deputies {
   Task<host::AskForMe::Reply> Ask(host::AskForMe request);
 
   Cluster& cluster_;
+  Use use_;
   std::vector<NodeName> hosts_;  // All of them, or none if there are no deputies.
   std::size_t count_ = 0;
   std::set<NodeName> failed_;

@@ -306,6 +306,11 @@ Task<Survey> SurveyNodes(Cluster& cluster) {
   co_return co_await AskNodes(cluster, deputies);
 }
 
+Task<Survey> SurveyNodesDirectly(Cluster& cluster) {
+  Deputies none(cluster, Deputies::Use::kNever);
+  co_return co_await AskNodes(cluster, none);
+}
+
 Task<Survey> SurveyFleet(Cluster& cluster) {
   Deputies deputies(cluster);
   std::optional<Views> read;

@@ -73,6 +73,8 @@ struct Survey {
 // These connect by themselves. The first leaves out the databases.
 Task<Survey> SurveyNodes(Cluster& cluster);
 Task<Survey> SurveyFleet(Cluster& cluster);
+// As SurveyNodes, with no deputies. Only this shows which nodes accept the command's credentials.
+Task<Survey> SurveyNodesDirectly(Cluster& cluster);
 // Reads the records and asks for the replicas anew, but waits for no host that was silent.
 Task<Survey> SurveyFleetAgain(Cluster& cluster, const Survey& earlier);
 // Asks no host, unless the catalog may lack some database.

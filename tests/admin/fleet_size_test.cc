@@ -157,6 +157,16 @@ TEST_F(FleetSize, NorItsWordThatANodeIsSilent) {
   Time([&](Cluster& session) { EXPECT_EQ(CountUp(session), hosts + 1); });
 }
 
+// Bug 32.180. A rotation of credentials goes by whether each node shakes hands with the command.
+TEST_F(FleetSize, ADirectSurveyDialsEveryNode) {
+  Time([&](Cluster& session) {
+    const Survey survey = world.Run(SurveyNodesDirectly(session));
+    EXPECT_EQ(survey.hosts.size(), hosts);
+    for (const HostView& host : survey.hosts) EXPECT_TRUE(host.report) << host.node.name;
+  });
+  EXPECT_GE(desk.network().dials(), hosts + 1);
+}
+
 TEST_F(FleetSize, ASurveyAsksEachNodeItselfWhileSomeMayRunVersion06) {
   desk.network().conditions().handshake_cost = 30ms;
   const std::string key = catalog::layout::kFormat;

@@ -32,7 +32,7 @@ struct CredentialsOptions {
 };
 
 Task<std::vector<std::string>> FindDeaf(admin::Cluster& cluster) {
-  const admin::Survey survey = co_await admin::SurveyNodes(cluster);
+  const admin::Survey survey = co_await admin::SurveyNodesDirectly(cluster);
   if (!survey.catalog) co_return {"etcd"};
   const Result<bool> rebuilt = co_await cluster.catalog().WasRebuilt();
   if (!rebuilt) co_return {"etcd"};
