@@ -3,7 +3,7 @@
 **The problem.** Flat out, the writing mix ran at 0.85 of Valkey with three synced copies. The aim was 2. Each host's one loop is the limit.
 The fixes of losses had cost a little more: 0.6 did 39.8, 39.5 and 37.5 thousand a second, and 7666e2e8 did 35.2, 36.9 and 39.6, alternately, on a quiet 32-core machine. That is 0.94.
 
-**The aim is missed.** The changes here gain the mix about an eighth, and plain `SET`s about a tenth. None alters a format, joins writes or skips a check.
+**The aim is missed.** On a quiet machine the changes here gain both mixes about a twelfth. None alters a format, joins writes or skips a check.
 
 ## Where the loops' time went
 
@@ -60,6 +60,16 @@ These ran in turn on the busy machine, on tmpfs. They are thousands a second, an
 
 The ranges overlap, so prefetching's own gain is likely, and not shown. Two earlier pairs gave the whole 1.19 and 1.23 for the mix, and 0.97 and 1.12 for `SET`.
 On the 32-core machine, in the table further down, it was 1.20, 1.06 and 1.12 for the mix, and 1.14, 1.11 and 1.04 for `SET`. The loops took 0.82 to 0.89 of the time in all six. All of these are release builds.
+
+**On a quiet 32-core EPYC,** three release builds ran in turn, with `--window 42`. The last two are 60888a43, which also has the other changes of that time. These are thousands a second.
+
+| | the writing mix | the reading mix |
+| --- | --- | --- |
+| 7666e2e8 | 40.5, 38.3, 42.6 | 110, 107, 113 |
+| all but prefetching | 41.5, 48.1, 37.3 | 116, 119, 103 |
+| all | 42.8, 43.8, 44.7 | 113, 118, 120 |
+
+The whole gains 1.08 on each, and no run of it is as slow as the best before. So the reading mix is not worse, as it had seemed to be on the busy machine. Prefetching's own gain, 1.05 and 1.02, is again within the noise.
 
 ## What it costs elsewhere
 
