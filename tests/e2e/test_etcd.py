@@ -269,9 +269,22 @@ def test_a_member_learns_the_term_of_others_that_have_yet_to_have_a_quorum(
     cluster.kill("etcd")
     early = [serve(member) for member in MEMBERS[:2]]
     serve("etcd-3")
-    failing = serve("etcd-2", env=os.environ | {"PATH": str(tmp_path)})
-    wait_until(lambda: failing.poll() is not None and all(
-        Path(f"/proc/{one.pid}/comm").read_text() == "etcd\n" for one in early))
+    failing = []
+
+    def early_ones_run():
+        """They may start only while they hear etcd-2, which may exit before they have decided."""
+        if failing:
+            process, put_back = failing[-1]
+            if process.poll() is None:
+                return False
+            put_back()  # The term that it has raised for itself must not count below.
+        if all(Path(f"/proc/{one.pid}/comm").read_text() == "etcd\n" for one in early):
+            return True
+        put_back = copy_folders(cluster, "etcd-2")
+        failing.append((serve("etcd-2", env=os.environ | {"PATH": str(tmp_path)}), put_back))
+        return False
+
+    wait_until(early_ones_run)
     serve("etcd-2")
     wait_until(lambda: members_up(cluster) == 4 and reads_catalog(cluster))
     # Once for those that started first, once for the third, and once for the election.
