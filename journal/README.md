@@ -73,7 +73,7 @@ The [manual](../README.md#manual) has the current ones.
 | [An abandoned split](an-abandoned-split.md) | A child whose slots its parent serves is void, and a new one overrules it | No keys are lost to a host that returns |
 | [Uneven machines](uneven-machines.md) | A host steps aside only if it stands out from the fleet's last 5 minutes | Among 100 noisy simulated hosts, no database is a copy short, where 27% were |
 | [Ending the waiting](ending-the-waiting.md) | Short history, fewer reads at a start, deputies for surveys, and creations by primary | With 150 hosts, 24,000 creations in 13 s, from 24 |
-| [One limit on a host's memory](memory-plan.md) | Divide it in one function, and let followers push back | A host of 1 GiB lives at its defaults |
+| [One limit on a host's memory](memory-plan.md) | Divide it in one function, and let followers push back | A host of 1 GiB lives through floods of writes at its defaults |
 
 ## Tenants
 

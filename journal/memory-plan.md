@@ -10,7 +10,7 @@ Each part of a host had a limit of its own, and nothing owned the sum. The defau
 | --- | --- | --- |
 | How much to plan | three quarters; **seven eighths** | Three quarters would have cut the defaults of large hosts, which were never in danger. From about 16 GiB they are as before |
 | Settings that are too large | trim them; **trim the other parts, then refuse** | Whatever 0.6's manual allowed still starts, with `memory` and `cache` as given |
-| Shards | smaller parts for requests; **one shard for each GiB at most** | A part under 256 MiB can't hold the largest request |
+| Shards | smaller parts for requests; **one shard for each GiB at most** | A part under 256 MiB can't hold the largest request. [Nor can 256 MiB, for some commands](bugs/32.200-what-the-memory-plan-missed.md) |
 | How a follower tells | a flag in `Condition`; **its fullness, in a message of its own** | A flag waits up to 0.3 s for a heartbeat, and stops quiet tenants too. With the figures, a primary goes by the rule for [its own memory](bugs/30.90-a-share-that-rose-with-the-writes.md) |
 | What no part counts | plan for the worst; **watch the process** | Connections alone could be 2 GiB. From three quarters of the limit the cache shrinks, and then the room for writes |
 
@@ -53,6 +53,7 @@ A host with 1 GiB has half the cache that it had, and half the room for requests
 ## What is not bounded
 
 - Each primary's host may hold back half of a follower's limit, so enough hosts that begin large writes at one moment can still overfill it.
+- [A follower's catch-up, and scans of long keys](bugs/32.200-what-the-memory-plan-missed.md).
 - From 4 GiB, only the pool's slots bound the jobs on small values.
 - Until format 7, no follower pushes back.
 - Sockets' buffers, which cgroup v2 counts and these runs' v1 did not, have only the last eighth.
