@@ -29,7 +29,8 @@ Once a tenth of the hosts have lately been slow, a host that adds under three ti
 | those of damaged archives, `EVALSHA` in blocks, and hosts' own folders | no weaker. But most expected failures on real processes became simulated tests |
 | `NarrowedIdleLink` | as strict. It must now pass, on 200 seeds, where it was expected to fail on 1,000. 30.65 is now only simulated |
 | those that now run with shards too | as strict. `tests/host/one_shard_only.txt` gained a line afterwards |
-| the expected failures of 30.85, 30.90 and 30.92 | **weaker** as first replaced: smaller, or only simulated |
+| the expected failures of 30.85, 30.90 and 30.92 | weaker as first replaced, so they are back unchanged, as tests that `make soak` must pass |
+| `test_a_member_learns_the_term_of_others…` | as strict. Its failing member could exit before the others had heard it, and is now started again |
 
 ## Leads
 
