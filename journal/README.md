@@ -205,6 +205,7 @@ An id with no page of its own is told on that of a bug with the same cause, or o
 | [Checks of late writes](checks-of-late-writes.md) | Pause real hosts at each point of a closed client's write, before and after each fix | Losses at default settings, and seven faults in their first fixes |
 | [Timing the growth work](timing-0.4.md) | Time it beside 0.3 and the baseline | The manual's figures, and three things that got worse |
 | [Timing 0.6](timing-0.6.md) | Time the shipped program three times, beside its peers | The aims are missed, and two old figures had flattered Neap |
+| [Timing 0.7](timing-0.7.md) | Time the main job and the two mixes again, with no old version beside them | The aims are still missed: rewrites raise write p99 1.5 times, and the mixes run at 1.09 and 0.80 of Valkey |
 | [Figures that were not taken again](figures-before-0.6.md) | Keep only this version's runs in the manual | The last figures of the other cases |
 | [Figures of earlier builds](earlier-figures.md) | Keep only this version's runs in the manual | The other cases' last figures, with their methods |
 | [Figures that left the manual](further-figures.md) | Give each figure once, for the present version | Shorter pages, with the older tables kept here |
