@@ -141,6 +141,14 @@ std::shared_ptr<tenancy::Share> ShareOf(tenancy::Shares& shares, const catalog::
   return shares.Of(std::string(catalog::WholeName(record.name)), record.partition->first);
 }
 
+// Whether the link is up, and may have come up while the caller's write waited.
+bool MayBeNew(const replication::Link& link, bool tried_before, Uptime started,
+              redis::Caller& caller) {
+  return link.channel() != nullptr &&
+         (tried_before || (link.down_since() + redis::kHeldUp > started &&
+                           link.down_since() >= caller.waiting_since()));
+}
+
 }  // namespace
 
 // What one database's connections to this host share. Each partition has one.
@@ -728,11 +736,8 @@ Task<Result<>> Router::SendTo(NodeName host, const Way& way, const redis::Batch&
     redirect = Redirect{fmt::format("{} cannot be reached", host)};
     return Result<>();
   };
-  if (batch.writes && caller != nullptr && link->channel() != nullptr &&
-      (which == Try::kLater || (link->down_since() + redis::kHeldUp > started &&
-                                link->down_since() >= caller->waiting_since()))) {
+  if (batch.writes && caller != nullptr && MayBeNew(*link, which == Try::kLater, started, *caller))
     co_await DateByOlderLinks(context_, *caller);
-  }
   // A write or a script that met its exit would fail. A plain read can be sent again, and if that
   // finds it still leading, it has yet to hand over, and so will be there for this. Nor is a write
   // risked on a member that most likely does not lead.
